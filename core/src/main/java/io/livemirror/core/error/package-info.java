@@ -1,0 +1,5 @@
+/** Errors that carry a PostgreSQL SQLSTATE. */
+@NullMarked
+package io.livemirror.core.error;
+
+import org.jspecify.annotations.NullMarked;

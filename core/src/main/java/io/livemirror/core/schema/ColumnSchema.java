@@ -1,0 +1,17 @@
+package io.livemirror.core.schema;
+
+import io.livemirror.core.type.DataType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a mirrored table.
+ *
+ * @param id identifies the column within its table across renames, and is never reused
+ * @param defaultText the value, in PostgreSQL's text format, of rows that were written without this column
+ */
+public record ColumnSchema(
+        int id,
+        String name,
+        DataType type,
+        boolean nullable,
+        @Nullable String defaultText) {}

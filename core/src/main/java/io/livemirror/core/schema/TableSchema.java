@@ -1,0 +1,50 @@
+package io.livemirror.core.schema;
+
+import java.util.List;
+
+/**
+ * One version of a mirrored table's definition.
+ *
+ * @param id is never reused
+ * @param version starts at 1 and increases with each ALTER TABLE
+ * @param keyColumnIds the columns of the primary key, in key order
+ */
+public record TableSchema(
+        int id, int version, String schemaName, String name, List<ColumnSchema> columns, List<Integer> keyColumnIds) {
+    public static final String DEFAULT_SCHEMA_NAME = "public";
+
+    public TableSchema {
+        columns = List.copyOf(columns);
+        keyColumnIds = List.copyOf(keyColumnIds);
+    }
+
+    /** Returns the index of the column with {@code columnId}, or -1. */
+    public int findColumnIndex(int columnId) {
+        for (int index = 0; index < columns.size(); index++) {
+            if (columns.get(index).id() == columnId) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the index of the column named {@code columnName}, or -1. */
+    public int findColumnIndex(String columnName) {
+        for (int index = 0; index < columns.size(); index++) {
+            if (columns.get(index).name().equals(columnName)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the index in {@link #columns} of each key column, in key order. */
+    public int[] findKeyColumnIndexes() {
+        return keyColumnIds.stream().mapToInt(id -> findColumnIndex(id)).toArray();
+    }
+
+    /** Returns the name as users write it: qualified unless the table is in the default schema. */
+    public String formatName() {
+        return schemaName.equals(DEFAULT_SCHEMA_NAME) ? name : schemaName + "." + name;
+    }
+}

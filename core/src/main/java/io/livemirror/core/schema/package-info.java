@@ -1,0 +1,5 @@
+/** Definitions of mirrored tables. */
+@NullMarked
+package io.livemirror.core.schema;
+
+import org.jspecify.annotations.NullMarked;

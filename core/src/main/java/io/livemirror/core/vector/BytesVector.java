@@ -1,0 +1,21 @@
+package io.livemirror.core.vector;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Byte strings. Row {@code i} is {@code lengths[i]} bytes of {@code data} from {@code starts[i]}. */
+public record BytesVector(byte[] data, int[] starts, int[] lengths, boolean @Nullable [] nulls)
+        implements ColumnVector {
+    public byte[] copyValue(int rowIndex) {
+        return Arrays.copyOfRange(data, starts[rowIndex], starts[rowIndex] + lengths[rowIndex]);
+    }
+
+    @Override
+    public BytesVector select(int[] rowIndexes, int count) {
+        return new BytesVector(
+                data,
+                Selections.selectInts(starts, rowIndexes, count),
+                Selections.selectInts(lengths, rowIndexes, count),
+                Selections.selectNulls(nulls, rowIndexes, count));
+    }
+}

@@ -1,0 +1,25 @@
+package io.livemirror.core.vector;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Byte strings as indexes into a dictionary. The dictionary has no nulls and at least one entry, and is immutable, so
+ * a consumer may cache per-entry results by its identity. A constant is a dictionary of one entry.
+ */
+public record DictionaryVector(int[] codes, boolean @Nullable [] nulls, BytesVector dictionary, int dictionarySize)
+        implements ColumnVector {
+    @Override
+    public DictionaryVector select(int[] rowIndexes, int count) {
+        return new DictionaryVector(
+                Selections.selectInts(codes, rowIndexes, count),
+                Selections.selectNulls(nulls, rowIndexes, count),
+                dictionary,
+                dictionarySize);
+    }
+
+    /** Returns the same values without the indirection. The bytes are shared. */
+    public BytesVector flatten(int rowCount) {
+        BytesVector values = dictionary.select(codes, rowCount);
+        return new BytesVector(values.data(), values.starts(), values.lengths(), nulls);
+    }
+}
