@@ -1,0 +1,17 @@
+package io.livemirror.cluster.source;
+
+/**
+ * What this node knows about the progress of every source, for choosing snapshots. Thread-safe.
+ *
+ * <p>Other nodes send their watermarks only while this node has read them recently.
+ */
+public interface ClusterWatermarks {
+    /**
+     * Returns the latest view, normally with one volatile read. The first call after an idle period subscribes to the
+     * other nodes and blocks for one round trip, so that an idle gateway does not refuse its first query as stale.
+     */
+    WatermarkView getView();
+
+    /** Blocks until a view newer than {@code previousView} exists or the timeout elapses, and returns the latest. */
+    WatermarkView waitForAdvance(WatermarkView previousView, long timeoutNanos) throws InterruptedException;
+}

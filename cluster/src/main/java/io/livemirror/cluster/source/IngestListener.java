@@ -1,0 +1,26 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.core.error.LivemirrorException;
+
+/** Receives the results of one {@link IngestStream}. Calls come in order from the log thread and must not block. */
+public interface IngestListener {
+    /** The stream accepts batches. The sender continues with {@code savedSequence + 1}, or an earlier sequence. */
+    void onOpened(long savedSequence, long watermarkMicros);
+
+    /**
+     * Reports progress that survives any crash.
+     *
+     * @param savedBatchCount how many of this stream's batches are saved or were skipped as redelivered; it lets a
+     *     sender continue a transaction that is larger than its window
+     */
+    void onSaved(long savedSequence, long watermarkMicros, long savedBatchCount);
+
+    /** Ends the stream. The sender reconnects to {@code leaderNodeId}, or to any replica if it is 0. */
+    void onNotLeader(int leaderNodeId);
+
+    /**
+     * Ends the stream because of an error that a retry cannot fix. All earlier valid transactions have been reported
+     * by {@link #onSaved}.
+     */
+    void onRejected(LivemirrorException error);
+}

@@ -1,0 +1,10 @@
+package io.livemirror.cluster.source;
+
+/** Accepts the change logs of the sources that this node leads. Thread-safe. */
+public interface IngestService {
+    /**
+     * Starts a stream that supersedes the source's earlier one. The result goes to {@code listener}: {@link
+     * IngestListener#onOpened}, or one of the calls that end a stream.
+     */
+    IngestStream openStream(int sourceId, IngestListener listener);
+}

@@ -1,0 +1,16 @@
+package io.livemirror.cluster.source;
+
+/** One sender's connection to one source. One thread at a time calls it; no call waits for the disk or network. */
+public interface IngestStream {
+    /**
+     * Validates an encoded change batch on the calling thread and queues it for the log. It takes ownership of {@code
+     * encodedBatch}. Batches that follow the end of the stream are ignored.
+     *
+     * <p>Backpressure is the delay of {@link IngestListener#onSaved}: a sender bounds its unsaved bytes. A stream with
+     * more than 64 MiB queued is rejected.
+     */
+    void appendBatch(byte[] encodedBatch);
+
+    /** Ends the stream. Queued complete transactions may still be saved. */
+    void close();
+}

@@ -1,0 +1,26 @@
+package io.livemirror.cluster.source;
+
+import org.jspecify.annotations.Nullable;
+
+/** An immutable observation of all sources' watermarks. */
+public interface WatermarkView {
+    /** Returns null if no serving replica of {@code sourceId} has reported yet. */
+    @Nullable
+    SourceWatermark findSource(int sourceId);
+
+    /**
+     * Returns an upper bound, at the time of this call, on the lag of a snapshot at {@code snapshotMicros} over
+     * {@code sourceIds}. It is 0 if they are all finished. It is at least the most advanced source clock minus the
+     * snapshot, the monotonic age of the oldest saved entry that the snapshot excludes, and the monotonic age of each
+     * unfinished source's last contact.
+     */
+    Lag computeLag(int[] sourceIds, long snapshotMicros);
+
+    /**
+     * An upper bound on staleness.
+     *
+     * @param slowestSourceId the source that holds the snapshot back, or 0 if there is none
+     * @param clockSkewMicros how far the most advanced source clock is ahead of this node's, or 0
+     */
+    record Lag(long lagMicros, int slowestSourceId, long clockSkewMicros) {}
+}
