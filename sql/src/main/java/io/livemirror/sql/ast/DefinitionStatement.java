@@ -1,0 +1,139 @@
+package io.livemirror.sql.ast;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes the cluster's catalog. */
+public sealed interface DefinitionStatement extends Statement {
+    enum ObjectKind {
+        TABLE,
+        VIEW,
+        SOURCE,
+        SCHEMA,
+        ROLE
+    }
+
+    record ColumnDefinition(
+            String name,
+            TypeName type,
+            boolean notNull,
+            @Nullable ExpressionNode defaultValue) {}
+
+    /**
+     * CREATE TABLE.
+     *
+     * @param primaryKey the key's column names, from a column or table constraint; empty if there is none
+     * @param shardKey the column names of {@code SHARD KEY (...)}; empty if there is none
+     */
+    record CreateTable(
+            QualifiedName name,
+            boolean ifNotExists,
+            List<ColumnDefinition> columns,
+            List<String> primaryKey,
+            List<String> shardKey)
+            implements DefinitionStatement {}
+
+    record AlterTable(QualifiedName name, boolean ifExists, List<TableAction> actions) implements DefinitionStatement {}
+
+    /** One action of ALTER TABLE. */
+    sealed interface TableAction {}
+
+    record AddColumn(ColumnDefinition column, boolean ifNotExists) implements TableAction {}
+
+    record DropColumn(String columnName, boolean ifExists) implements TableAction {}
+
+    record RenameColumn(String columnName, String newName) implements TableAction {}
+
+    record AlterColumnType(String columnName, TypeName type) implements TableAction {}
+
+    record DropNotNull(String columnName) implements TableAction {}
+
+    record RenameTable(String newName) implements TableAction {}
+
+    /** {@code SET SHARD KEY (...)}, or {@code DROP SHARD KEY} if the list is empty. */
+    record SetShardKey(List<String> columnNames) implements TableAction {}
+
+    /** DROP. Only the names of tables and views can have a schema. */
+    record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+            implements DefinitionStatement {}
+
+    /**
+     * CREATE SOURCE.
+     *
+     * @param postgresUrl null for a source whose log a client pushes
+     * @param options the WITH clause by lower-case name; an option without a value is {@code true}
+     */
+    record CreateSource(
+            String name,
+            boolean ifNotExists,
+            @Nullable String postgresUrl,
+            @Nullable String publication,
+            Map<String, String> options)
+            implements DefinitionStatement {}
+
+    record ActivateSource(String name) implements DefinitionStatement {}
+
+    record FinishSource(String name) implements DefinitionStatement {}
+
+    record SetSourceConnection(String name, String postgresUrl) implements DefinitionStatement {}
+
+    record ReloadSourceTable(String name, QualifiedName tableName) implements DefinitionStatement {}
+
+    /**
+     * CREATE VIEW.
+     *
+     * @param columnNames replace the first names of the query's columns
+     * @param queryText the text to store in the catalog
+     */
+    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Select select, String queryText)
+            implements DefinitionStatement {}
+
+    record CreateSchema(String name, boolean ifNotExists) implements DefinitionStatement {}
+
+    /**
+     * Role attributes. A null component was not specified.
+     *
+     * @param password empty for {@code PASSWORD NULL}
+     */
+    record RoleOptions(
+            @Nullable Boolean login,
+            @Nullable Boolean superuser,
+            @Nullable String password) {}
+
+    /** CREATE ROLE, or CREATE USER, for which {@code login} defaults to true. */
+    record CreateRole(String name, RoleOptions options) implements DefinitionStatement {}
+
+    record AlterRole(String name, RoleOptions options) implements DefinitionStatement {}
+
+    /** ALTER ROLE SET or RESET. A null value resets the setting, and a null setting name resets all settings. */
+    record AlterRoleSetting(
+            String name,
+            @Nullable String settingName,
+            @Nullable String value) implements DefinitionStatement {}
+
+    /**
+     * A privilege of GRANT or REVOKE.
+     *
+     * @param name lower case: {@code select}, {@code ingest}, {@code usage}, {@code all} or any other word given
+     * @param columnNames empty if the privilege is on the whole object
+     */
+    record Privilege(String name, List<String> columnNames) {}
+
+    /** The objects of GRANT or REVOKE. */
+    enum GrantTarget {
+        TABLE,
+        SOURCE,
+        SCHEMA,
+        ALL_TABLES_IN_SCHEMA
+    }
+
+    /** GRANT, or REVOKE if {@code isRevoke}. */
+    record Grant(
+            boolean isRevoke,
+            List<Privilege> privileges,
+            GrantTarget target,
+            List<QualifiedName> objectNames,
+            List<String> roleNames)
+            implements DefinitionStatement {}
+}

@@ -1,0 +1,25 @@
+package io.livemirror.sql.ast;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A SQL statement. The parser itself refuses writes (25006) and other unsupported statements (0A000). */
+public sealed interface Statement
+        permits Statement.Select, Statement.Explain, Statement.CopyTo, DefinitionStatement, SessionStatement {
+    /**
+     * SELECT, VALUES or TABLE.
+     *
+     * @param maxStaleness the argument of the {@code max_staleness} hint, such as {@code 50ms}
+     */
+    record Select(Query query, @Nullable String maxStaleness) implements Statement {}
+
+    record Explain(Select select, boolean analyze) implements Statement {}
+
+    /**
+     * COPY TO STDOUT. A table with a column list is represented as the equivalent query.
+     *
+     * @param options by lower-case name, from either option syntax; an option without a value is {@code true}, and a
+     *     column list is comma-separated
+     */
+    record CopyTo(Select select, Map<String, String> options) implements Statement {}
+}

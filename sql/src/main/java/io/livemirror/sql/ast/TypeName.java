@@ -1,0 +1,11 @@
+package io.livemirror.sql.ast;
+
+import java.util.List;
+
+/**
+ * A type as written in a cast or a column definition.
+ *
+ * @param name PostgreSQL's internal name, such as {@code int4} for {@code integer}
+ * @param modifiers the length, or the precision and scale
+ */
+public record TypeName(String name, List<Integer> modifiers, boolean isArray, int position) {}
