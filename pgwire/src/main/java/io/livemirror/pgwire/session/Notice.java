@@ -1,0 +1,14 @@
+package io.livemirror.pgwire.session;
+
+/** A message for the client that does not end the statement. */
+public record Notice(Severity severity, String sqlStateCode, String message) {
+    /** The severities that statements report, named as in the protocol. */
+    public enum Severity {
+        NOTICE,
+        WARNING
+    }
+
+    public static Notice of(String message) {
+        return new Notice(Severity.NOTICE, "00000", message);
+    }
+}
