@@ -1,13 +1,24 @@
 package io.livemirror.core.type;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.error.LivemirrorException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A type with its modifiers.
  *
  * @param precision the digits of a numeric, the length of a character type, the fractional digits of a time type, or
  *     {@link #UNSPECIFIED}
  * @param scale the fractional digits of a numeric that has a precision, otherwise 0
+ * @param elementKind the kind of an array's elements, to which the modifiers apply; otherwise null
  */
-public record DataType(TypeKind kind, int precision, int scale) {
+public record DataType(
+        TypeKind kind,
+        int precision,
+        int scale,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TypeKind elementKind) {
     public static final int UNSPECIFIED = -1;
     /** The largest numeric precision whose unscaled values fit a long. */
     public static final int MAX_LONG_PRECISION = 18;
@@ -29,6 +40,54 @@ public record DataType(TypeKind kind, int precision, int scale) {
     public static final DataType BYTEA = of(TypeKind.BYTEA);
     public static final DataType JSON = of(TypeKind.JSON);
     public static final DataType JSONB = of(TypeKind.JSONB);
+    public static final DataType VARCHAR = of(TypeKind.VARCHAR);
+    public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
+    public static final DataType OID = of(TypeKind.OID);
+    public static final DataType NAME = of(TypeKind.NAME);
+    public static final DataType INTERNAL_CHAR = of(TypeKind.INTERNAL_CHAR);
+    public static final DataType REGCLASS = of(TypeKind.REGCLASS);
+
+    /** The size of the length header that PostgreSQL adds to the modifiers of variable-length types. */
+    private static final int MODIFIER_OFFSET = 4;
+
+    private static final int INTERVAL_ALL_FIELDS = 0x7FFF << 16;
+
+    public DataType(TypeKind kind, int precision, int scale) {
+        this(kind, precision, scale, null);
+    }
+
+    public static DataType ofArray(DataType elementType) {
+        if (elementType.kind == TypeKind.ARRAY) {
+            throw LivemirrorException.createUnsupported("a multidimensional array");
+        }
+        return new DataType(TypeKind.ARRAY, elementType.precision, elementType.scale, elementType.kind);
+    }
+
+    /** Returns the type with PostgreSQL's {@code oid} and {@code typeModifier} (-1 for none), or null. */
+    public static @Nullable DataType findByOid(int oid, int typeModifier) {
+        for (TypeKind kind : TypeKind.values()) {
+            if (kind != TypeKind.ARRAY && kind.getOid() == oid) {
+                return decodeModifier(kind, typeModifier);
+            }
+            if (oid != 0 && kind.getArrayOid() == oid) {
+                return ofArray(decodeModifier(kind, typeModifier));
+            }
+        }
+        return null;
+    }
+
+    private static DataType decodeModifier(TypeKind kind, int typeModifier) {
+        if (typeModifier < 0) {
+            return of(kind);
+        }
+        int payload = typeModifier - MODIFIER_OFFSET;
+        return switch (kind) {
+            case NUMERIC -> ofNumeric(payload >>> 16, ((payload & 0x7FF) ^ 1024) - 1024);
+            case VARCHAR, CHAR -> new DataType(kind, payload, 0);
+            case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> new DataType(kind, (short) typeModifier, 0);
+            default -> of(kind);
+        };
+    }
 
     public static DataType of(TypeKind kind) {
         return new DataType(kind, UNSPECIFIED, 0);
@@ -39,6 +98,7 @@ public record DataType(TypeKind kind, int precision, int scale) {
     }
 
     /** Returns how a table column of this type is sent and stored. */
+    @JsonIgnore
     public PhysicalType getPhysicalType() {
         boolean isShortNumeric = kind == TypeKind.NUMERIC
                 && precision != UNSPECIFIED
@@ -46,5 +106,49 @@ public record DataType(TypeKind kind, int precision, int scale) {
                 && scale >= 0
                 && scale <= MAX_LONG_PRECISION;
         return isShortNumeric ? PhysicalType.LONG : kind.getPhysicalType();
+    }
+
+    /** Returns the type of this array's elements. */
+    @JsonIgnore
+    public DataType getElementType() {
+        return new DataType(Objects.requireNonNull(elementKind, "elementKind"), precision, scale);
+    }
+
+    @JsonIgnore
+    public int getOid() {
+        return elementKind == null ? kind.getOid() : elementKind.getArrayOid();
+    }
+
+    /** Returns PostgreSQL's {@code atttypmod}. */
+    @JsonIgnore
+    public int getTypeModifier() {
+        if (precision == UNSPECIFIED) {
+            return -1;
+        }
+        return switch (elementKind == null ? kind : elementKind) {
+            case NUMERIC -> (precision << 16 | (scale & 0x7FF)) + MODIFIER_OFFSET;
+            case VARCHAR, CHAR -> precision + MODIFIER_OFFSET;
+            case INTERVAL -> INTERVAL_ALL_FIELDS | precision;
+            default -> precision;
+        };
+    }
+
+    public DataType removeModifiers() {
+        return precision == UNSPECIFIED ? this : new DataType(kind, UNSPECIFIED, 0, elementKind);
+    }
+
+    /** Returns the name that PostgreSQL's {@code format_type} gives. */
+    public String formatName() {
+        if (elementKind != null) {
+            return getElementType().formatName() + "[]";
+        }
+        if (precision == UNSPECIFIED) {
+            return kind.getSqlName();
+        }
+        return switch (kind) {
+            case NUMERIC -> "numeric(" + precision + "," + scale + ")";
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> kind.getSqlName().replaceFirst(" ", "(" + precision + ") ");
+            default -> kind.getSqlName() + "(" + precision + ")";
+        };
     }
 }
