@@ -1,0 +1,86 @@
+package io.livemirror.cluster.catalog;
+
+import io.livemirror.core.schema.TableSchema;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the cluster's definitions. Maps are keyed and ordered by id. Tables, sources, views and
+ * roles share one id sequence, and an id is never reused.
+ */
+public record Catalog(
+        long version,
+        String clusterId,
+        int nextId,
+        int servingReplicaCount,
+        List<String> schemaNames,
+        SortedMap<Integer, TableDefinition> tables,
+        SortedMap<Integer, SourceDefinition> sources,
+        SortedMap<Integer, ViewDefinition> views,
+        SortedMap<Integer, RoleDefinition> roles,
+        SortedMap<Integer, NodeDefinition> nodes) {
+    /** The name of the database and of its first administrator. */
+    public static final String DEFAULT_NAME = "livemirror";
+
+    public static final int DEFAULT_SERVING_REPLICA_COUNT = 2;
+
+    public Catalog {
+        schemaNames = List.copyOf(schemaNames);
+        tables = copyMap(tables);
+        sources = copyMap(sources);
+        views = copyMap(views);
+        roles = copyMap(roles);
+        nodes = copyMap(nodes);
+    }
+
+    /** Returns version 1 of a new cluster, with the default schema and an administrator that has no password. */
+    public static Catalog createInitial(String clusterId) {
+        RoleDefinition administrator = new RoleDefinition(1, DEFAULT_NAME, true, true, null, Map.of(), List.of());
+        return new Catalog(
+                1,
+                clusterId,
+                2,
+                DEFAULT_SERVING_REPLICA_COUNT,
+                List.of(TableSchema.DEFAULT_SCHEMA_NAME),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeMap<>(Map.of(administrator.id(), administrator)),
+                new TreeMap<>());
+    }
+
+    public @Nullable TableDefinition findTable(String schemaName, String name) {
+        return findFirst(
+                tables.values(),
+                table -> table.schema().name().equals(name)
+                        && table.schema().schemaName().equals(schemaName));
+    }
+
+    public @Nullable ViewDefinition findView(String schemaName, String name) {
+        return findFirst(
+                views.values(),
+                view -> view.name().equals(name) && view.schemaName().equals(schemaName));
+    }
+
+    public @Nullable SourceDefinition findSource(String name) {
+        return findFirst(sources.values(), source -> source.name().equals(name));
+    }
+
+    public @Nullable RoleDefinition findRole(String name) {
+        return findFirst(roles.values(), role -> role.name().equals(name));
+    }
+
+    private static <T> @Nullable T findFirst(Collection<T> values, Predicate<T> predicate) {
+        return values.stream().filter(predicate).findFirst().orElse(null);
+    }
+
+    private static <T> SortedMap<Integer, T> copyMap(SortedMap<Integer, T> map) {
+        return Collections.unmodifiableSortedMap(new TreeMap<>(map));
+    }
+}

@@ -1,0 +1,114 @@
+package io.livemirror.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the catalog version that follows another. A put adds a definition or replaces the one with its id. */
+public final class CatalogEditor {
+    private final Catalog base;
+    private final List<String> schemaNames;
+    private final SortedMap<Integer, TableDefinition> tables;
+    private final SortedMap<Integer, SourceDefinition> sources;
+    private final SortedMap<Integer, ViewDefinition> views;
+    private final SortedMap<Integer, RoleDefinition> roles;
+    private final SortedMap<Integer, NodeDefinition> nodes;
+    private int nextId;
+    private int servingReplicaCount;
+
+    public CatalogEditor(Catalog base) {
+        this.base = base;
+        schemaNames = new ArrayList<>(base.schemaNames());
+        tables = new TreeMap<>(base.tables());
+        sources = new TreeMap<>(base.sources());
+        views = new TreeMap<>(base.views());
+        roles = new TreeMap<>(base.roles());
+        nodes = new TreeMap<>(base.nodes());
+        nextId = base.nextId();
+        servingReplicaCount = base.servingReplicaCount();
+    }
+
+    /** Returns the catalog with the edits so far, and the version of the base. */
+    public Catalog getCatalog() {
+        return buildVersion(base.version());
+    }
+
+    public int allocateId() {
+        return nextId++;
+    }
+
+    /** Adds a source on the least loaded nodes. */
+    public SourceDefinition createSource(String name, boolean staged, @Nullable PostgresOrigin postgres) {
+        Placement placement = new PlacementPlanner(getCatalog()).placeNewSource();
+        SourceDefinition source = new SourceDefinition(allocateId(), name, staged, false, placement, postgres);
+        putSource(source);
+        return source;
+    }
+
+    public void addSchema(String name) {
+        if (!schemaNames.contains(name)) {
+            schemaNames.add(name);
+        }
+    }
+
+    public void removeSchema(String name) {
+        schemaNames.remove(name);
+    }
+
+    public void putTable(TableDefinition table) {
+        tables.put(table.schema().id(), table);
+    }
+
+    public void putSource(SourceDefinition source) {
+        sources.put(source.id(), source);
+    }
+
+    public void putView(ViewDefinition view) {
+        views.put(view.id(), view);
+    }
+
+    public void putRole(RoleDefinition role) {
+        roles.put(role.id(), role);
+    }
+
+    /** Removes the table, source, view or role with {@code id}. */
+    public void removeObject(int id) {
+        tables.remove(id);
+        sources.remove(id);
+        views.remove(id);
+        roles.remove(id);
+    }
+
+    public void putNode(NodeDefinition node) {
+        nodes.put(node.id(), node);
+    }
+
+    public void removeNode(int nodeId) {
+        nodes.remove(nodeId);
+    }
+
+    public void setServingReplicaCount(int count) {
+        servingReplicaCount = count;
+    }
+
+    /** Returns the next version, or the base if nothing changed. */
+    public Catalog build() {
+        return getCatalog().equals(base) ? base : buildVersion(base.version() + 1);
+    }
+
+    private Catalog buildVersion(long version) {
+        return new Catalog(
+                version,
+                base.clusterId(),
+                nextId,
+                servingReplicaCount,
+                schemaNames,
+                tables,
+                sources,
+                views,
+                roles,
+                nodes);
+    }
+}

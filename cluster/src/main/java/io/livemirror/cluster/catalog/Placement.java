@@ -1,0 +1,19 @@
+package io.livemirror.cluster.catalog;
+
+import java.util.List;
+
+/**
+ * The nodes that should hold a source. The source's log decides the actual membership, and moves toward this one.
+ *
+ * @param initialNodeIds the members when the source was created; never changes
+ * @param logNodeIds the nodes that should hold the log
+ * @param servingNodeIds the subset of {@code logNodeIds} that replays the log and answers queries
+ */
+public record Placement(
+        List<Integer> initialNodeIds, List<Integer> logNodeIds, List<Integer> servingNodeIds, int preferredLeaderId) {
+    public Placement {
+        initialNodeIds = List.copyOf(initialNodeIds);
+        logNodeIds = List.copyOf(logNodeIds);
+        servingNodeIds = List.copyOf(servingNodeIds);
+    }
+}

@@ -1,0 +1,37 @@
+package io.livemirror.cluster.catalog;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user and its rights.
+ *
+ * @param administrator whether the role has every right
+ * @param scramVerifier the password in PostgreSQL's stored SCRAM-SHA-256 format
+ * @param settings the values of ALTER ROLE SET
+ */
+public record RoleDefinition(
+        int id,
+        String name,
+        boolean administrator,
+        boolean canLogin,
+        @Nullable String scramVerifier,
+        Map<String, String> settings,
+        List<Grant> grants) {
+    public RoleDefinition {
+        settings = Map.copyOf(settings);
+        grants = List.copyOf(grants);
+    }
+
+    public boolean canIngest(int sourceId) {
+        return administrator
+                || grants.stream()
+                        .anyMatch(grant -> grant.privilege() == Grant.Privilege.INGEST && grant.objectId() == sourceId);
+    }
+
+    @Override
+    public String toString() {
+        return "RoleDefinition[name=" + name + "]";
+    }
+}

@@ -1,0 +1,34 @@
+package io.livemirror.cluster.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's change log.
+ *
+ * @param staged whether queries ignore the source
+ * @param finished whether FINISH was requested; it takes effect once the source's log records it
+ * @param postgres the database that a node follows, or null if a client pushes the log
+ */
+public record SourceDefinition(
+        int id,
+        String name,
+        boolean staged,
+        boolean finished,
+        Placement placement,
+        @Nullable PostgresOrigin postgres) {
+    public SourceDefinition withStaged(boolean isStaged) {
+        return new SourceDefinition(id, name, isStaged, finished, placement, postgres);
+    }
+
+    public SourceDefinition withFinished() {
+        return new SourceDefinition(id, name, staged, true, placement, postgres);
+    }
+
+    public SourceDefinition withPlacement(Placement newPlacement) {
+        return new SourceDefinition(id, name, staged, finished, newPlacement, postgres);
+    }
+
+    public SourceDefinition withPostgres(PostgresOrigin origin) {
+        return new SourceDefinition(id, name, staged, finished, placement, origin);
+    }
+}

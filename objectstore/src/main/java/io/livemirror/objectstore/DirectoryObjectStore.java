@@ -1,0 +1,173 @@
+package io.livemirror.objectstore;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** An object store in a directory that all nodes can reach. Nodes map its files in place. */
+public final class DirectoryObjectStore implements ObjectStore {
+    /** Unsynced data delays the log's fsync on the same disk, so a write is synced after each piece of this size. */
+    private static final int SYNC_PIECE_BYTES = 2 << 20;
+
+    private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
+    private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
+
+    private final Path root;
+    private final Path uploadDirectory;
+
+    public DirectoryObjectStore(Path root) throws IOException {
+        this.root = root.toAbsolutePath().normalize();
+        this.uploadDirectory = this.root.resolve(UPLOAD_DIRECTORY_NAME);
+        createDirectories(uploadDirectory);
+        deleteAbandonedUploads();
+    }
+
+    @Override
+    public void put(String key, MemorySegment content) throws IOException {
+        publish(key, content, (upload, target) -> Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
+        try {
+            publish(key, content, (upload, target) -> Files.createLink(target, upload));
+            return true;
+        } catch (FileAlreadyExistsException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public byte[] get(String key) throws IOException {
+        return Files.readAllBytes(resolveKey(key));
+    }
+
+    @Override
+    public MemorySegment map(String key, Arena arena) throws IOException {
+        try (FileChannel channel = FileChannel.open(resolveKey(key), READ)) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        }
+    }
+
+    @Override
+    public List<String> list(String prefix) throws IOException {
+        int lastSlash = prefix.lastIndexOf('/');
+        Path directory = lastSlash < 0 ? root : resolveKey(prefix.substring(0, lastSlash));
+        List<String> keys = new ArrayList<>();
+        Files.walkFileTree(directory, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                String key = root.relativize(file).toString();
+                if (key.startsWith(prefix) && !file.startsWith(uploadDirectory)) {
+                    keys.add(key);
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                if (failure instanceof NoSuchFileException) {
+                    return FileVisitResult.CONTINUE;
+                }
+                throw failure;
+            }
+        });
+        Collections.sort(keys);
+        return keys;
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        Files.deleteIfExists(resolveKey(key));
+    }
+
+    private interface Publication {
+        void publish(Path upload, Path target) throws IOException;
+    }
+
+    private void publish(String key, MemorySegment content, Publication publication) throws IOException {
+        Path target = resolveKey(key);
+        Path directory = Objects.requireNonNull(target.getParent());
+        createDirectories(directory);
+        Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
+        try {
+            writeSynced(upload, content);
+            publication.publish(upload, target);
+            syncDirectory(directory);
+        } finally {
+            Files.deleteIfExists(upload);
+        }
+    }
+
+    private static void writeSynced(Path file, MemorySegment content) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+            for (long offset = 0; offset < content.byteSize(); offset += SYNC_PIECE_BYTES) {
+                ByteBuffer piece = content.asSlice(offset, Math.min(SYNC_PIECE_BYTES, content.byteSize() - offset))
+                        .asByteBuffer();
+                while (piece.hasRemaining()) {
+                    channel.write(piece);
+                }
+                channel.force(false);
+            }
+        }
+    }
+
+    /** Creates each missing directory and syncs its parent, so that a power loss cannot unlink it. */
+    private static void createDirectories(Path directory) throws IOException {
+        if (Files.isDirectory(directory)) {
+            return;
+        }
+        Path parent = Objects.requireNonNull(directory.getParent());
+        createDirectories(parent);
+        Files.createDirectories(directory);
+        syncDirectory(parent);
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private void deleteAbandonedUploads() throws IOException {
+        long cutoffMillis = Instant.now().minus(ABANDONED_UPLOAD_AGE).toEpochMilli();
+        try (Stream<Path> uploads = Files.list(uploadDirectory)) {
+            for (Path upload : uploads.toList()) {
+                // Another node may publish the upload meanwhile; lastModified is then 0 and nothing is deleted.
+                if (upload.toFile().lastModified() < cutoffMillis) {
+                    Files.deleteIfExists(upload);
+                }
+            }
+        }
+    }
+
+    private Path resolveKey(String key) {
+        Path path = root.resolve(key).normalize();
+        if (!path.startsWith(root) || path.equals(root)) {
+            throw new IllegalArgumentException("key=%s is not a path inside the object store".formatted(key));
+        }
+        return path;
+    }
+}

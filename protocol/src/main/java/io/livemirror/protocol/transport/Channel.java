@@ -1,0 +1,15 @@
+package io.livemirror.protocol.transport;
+
+/** A class of traffic. Each has its own connections, so large messages of one do not delay another. */
+public enum Channel {
+    /** Log replication. */
+    LOG,
+    /** Watermarks and other small, urgent messages about sources. */
+    CONTROL,
+    /** Query fragments, pins and results. */
+    QUERY,
+    /** The per-node rows of system tables. */
+    STATUS,
+    /** Announcements of catalog versions. */
+    CATALOG
+}

@@ -1,0 +1,12 @@
+package io.livemirror.protocol.transport;
+
+import java.nio.ByteBuffer;
+
+/** Receives the messages of one channel, on network threads. Its methods must not block. */
+public interface MessageReceiver {
+    /** Handles a message. The buffer is big-endian and valid only during the call. */
+    void onMessage(int senderNodeId, ByteBuffer message);
+
+    /** Reports that a connection to or from {@code nodeId} closed or was refused, as when its process is killed. */
+    default void onDisconnected(int nodeId) {}
+}
