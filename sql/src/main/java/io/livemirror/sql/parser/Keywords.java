@@ -1,0 +1,36 @@
+package io.livemirror.sql.parser;
+
+import java.util.Set;
+
+/** PostgreSQL's keyword categories, which decide where a word can be used as a name. */
+public final class Keywords {
+    static final Set<String> RESERVED = splitWords("""
+            all analyse analyze and any array as asc asymmetric both case cast check collate column constraint create
+            current_catalog current_date current_role current_time current_timestamp current_user default deferrable
+            desc distinct do else end except false fetch for foreign from grant group having in initially intersect
+            into lateral leading limit localtime localtimestamp not null offset on only or order placing primary
+            references returning select session_user some symmetric system_user table then to trailing true union
+            unique user using variadic when where window with""");
+
+    /** Words that can name a function or a type, but not a column or a table. */
+    static final Set<String> FUNCTION_NAMES = splitWords("""
+            authorization binary collation concurrently cross current_schema freeze full ilike inner is isnull join
+            left like natural notnull outer overlaps right similar tablesample verbose""");
+
+    /** Words that are a column label only after AS. */
+    static final Set<String> LABELS_REQUIRING_AS = splitWords("""
+            array as char character create day except fetch filter for from grant group having hour intersect into
+            isnull limit minute month notnull offset on order over overlaps precision returning second to union
+            varying where window with within without year""");
+
+    private Keywords() {}
+
+    /** Returns whether {@code word} must be quoted to name a column or a table. */
+    public static boolean isReserved(String word) {
+        return RESERVED.contains(word) || FUNCTION_NAMES.contains(word);
+    }
+
+    static Set<String> splitWords(String words) {
+        return Set.of(words.split("\\s+", -1));
+    }
+}

@@ -1,0 +1,197 @@
+package io.livemirror.sql.parser;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.ast.TypeName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses scripts of statements in PostgreSQL's dialect. Errors carry a SQLSTATE and a position in the script. */
+public final class SqlParser {
+    /** The limit on the depth of a syntax tree. It bounds the stack that the parser and all later phases need. */
+    public static final int MAX_NESTING_DEPTH = 400;
+    /** The wire protocol's limit. */
+    public static final int MAX_PARAMETER_COUNT = 65_535;
+
+    private static final Pattern STALENESS_HINT =
+            Pattern.compile("\\bmax_staleness\\b\\s*(?:\\(([^()]*)\\))?", Pattern.CASE_INSENSITIVE);
+    private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
+            analyse analyze call checkpoint cluster comment do import listen load lock notify reassign refresh
+            reindex security vacuum""");
+
+    private final TokenStream tokens;
+    private final Deque<Lexer.Hint> hints;
+    private final QueryParser queries;
+
+    private SqlParser(String sql) {
+        Lexer lexer = new Lexer(sql);
+        tokens = new TokenStream(sql, lexer.readTokens());
+        hints = new ArrayDeque<>(lexer.getHints());
+        queries = new QueryParser(tokens);
+    }
+
+    /** Returns the statements of {@code sql}, none if it has only whitespace, comments and semicolons. */
+    public static List<ParsedStatement> parseScript(String sql) {
+        return new SqlParser(sql).parseStatements();
+    }
+
+    /** Parses text that must be exactly one query, such as a view's definition. */
+    public static Statement.Select parseSelect(String sql) {
+        List<ParsedStatement> statements = parseScript(sql);
+        if (statements.size() == 1 && statements.getFirst().statement() instanceof Statement.Select select) {
+            return select;
+        }
+        throw new LivemirrorException(SqlState.SYNTAX_ERROR, "expected exactly one query: " + sql);
+    }
+
+    /** Parses a type name such as {@code character varying(20)}. */
+    public static TypeName parseTypeName(String text) {
+        TokenStream tokens = new SqlParser(text).tokens;
+        TypeName type = new TypeParser(tokens).parseType();
+        if (!tokens.isAtKind(Token.Kind.END)) {
+            throw tokens.createSyntaxError();
+        }
+        return type;
+    }
+
+    private List<ParsedStatement> parseStatements() {
+        List<ParsedStatement> statements = new ArrayList<>();
+        while (!tokens.isAtKind(Token.Kind.END)) {
+            if (tokens.accept(";")) {
+                continue;
+            }
+            Token first = tokens.peekToken();
+            Statement statement = parseStatement();
+            if (!tokens.isAtStatementEnd()) {
+                throw tokens.createSyntaxError();
+            }
+            statements.add(new ParsedStatement(statement, tokens.getTextFrom(first)));
+            consumeHints();
+        }
+        return statements;
+    }
+
+    private Statement parseStatement() {
+        if (tokens.accept("explain")) {
+            return parseExplain();
+        } else if (tokens.accept("copy")) {
+            return parseCopy();
+        } else if (tokens.peekToken().isAnyOf(UNSUPPORTED_COMMANDS)) {
+            throw tokens.createUnsupported(tokens.peekToken().text().toUpperCase(Locale.ROOT));
+        }
+        Statement statement =
+                new SessionStatementParser(tokens, queries.getExpressionParser(), this::parseSelect).parseStatement();
+        if (statement == null) {
+            statement = new DefinitionParser(tokens, queries.getExpressionParser(), this::parseSelect).parseStatement();
+        }
+        return statement == null ? parseSelect() : statement;
+    }
+
+    private Statement.Select parseSelect() {
+        return new Statement.Select(queries.parseQuery(), consumeHints());
+    }
+
+    /** Removes the hints that precede the end of the current statement, and returns the last staleness limit. */
+    private @Nullable String consumeHints() {
+        int offset = 0;
+        while (tokens.peekToken(offset).kind() != Token.Kind.END
+                && !tokens.peekToken(offset).is(";")) {
+            offset++;
+        }
+        String maxStaleness = null;
+        while (!hints.isEmpty()
+                && hints.getFirst().start() < tokens.peekToken(offset).start()) {
+            Matcher matcher = STALENESS_HINT.matcher(hints.removeFirst().text());
+            while (matcher.find()) {
+                if (matcher.group(1) == null) {
+                    // Ignoring a malformed hint would return a stale answer without a refusal.
+                    throw tokens.createSyntaxError("invalid hint: expected the form max_staleness(50ms)");
+                }
+                maxStaleness = matcher.group(1).replace("'", "").strip();
+            }
+        }
+        return maxStaleness;
+    }
+
+    private Statement parseExplain() {
+        Map<String, String> options = tokens.isAt("(") && !queries.isAtParenthesizedQuery() ? parseOptions() : Map.of();
+        String format = options.getOrDefault("format", "text");
+        if (!format.equalsIgnoreCase("text")) {
+            throw tokens.createUnsupported("EXPLAIN format " + format);
+        }
+        boolean analyze = tokens.acceptAny("analyze", "analyse")
+                || Set.of("true", "on", "1").contains(options.getOrDefault("analyze", "false"));
+        tokens.accept("verbose");
+        if (tokens.isAt("execute") || tokens.isAt("declare") || tokens.isAt("create")) {
+            throw tokens.createUnsupportedClause("EXPLAIN");
+        }
+        return new Statement.Explain(parseSelect(), analyze);
+    }
+
+    private Statement parseCopy() {
+        Query query = tokens.isAt("(")
+                ? queries.parseParenthesizedQuery()
+                : QueryParser.createTableQuery(tokens.readQualifiedName(), tokens.readOptionalColumnNames());
+        if (tokens.isAt("from")) {
+            throw tokens.createReadOnlyError("COPY FROM");
+        }
+        tokens.expect("to");
+        if (!tokens.accept("stdout")) {
+            throw tokens.createUnsupported("COPY to a destination other than STDOUT");
+        }
+        tokens.accept("with");
+        Map<String, String> options = tokens.isAt("(") ? parseOptions() : parseLegacyCopyOptions();
+        return new Statement.CopyTo(new Statement.Select(query, consumeHints()), options);
+    }
+
+    private Map<String, String> parseOptions() {
+        Map<String, String> options = new LinkedHashMap<>();
+        tokens.expect("(");
+        do {
+            String name = tokens.readLabel();
+            if (tokens.isAt(",") || tokens.isAt(")")) {
+                options.put(name, "true");
+            } else if (tokens.isAt("(")) {
+                options.put(name, String.join(",", tokens.readOptionalColumnNames()));
+            } else {
+                options.put(name, tokens.accept("*") ? "*" : tokens.readOptionValue());
+            }
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        return options;
+    }
+
+    private Map<String, String> parseLegacyCopyOptions() {
+        Map<String, String> options = new LinkedHashMap<>();
+        while (!tokens.isAtStatementEnd()) {
+            String name = tokens.readLabel();
+            switch (name) {
+                case "csv", "binary" -> options.put("format", name);
+                case "header" -> options.put(name, "true");
+                case "force" -> {
+                    tokens.expect("quote");
+                    options.put(
+                            "force_quote",
+                            tokens.accept("*") ? "*" : String.join(",", tokens.readList(tokens::readIdentifier)));
+                }
+                default -> {
+                    tokens.accept("as");
+                    options.put(name, tokens.readString());
+                }
+            }
+        }
+        return options;
+    }
+}

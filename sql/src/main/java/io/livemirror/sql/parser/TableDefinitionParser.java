@@ -1,0 +1,191 @@
+package io.livemirror.sql.parser;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
+import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
+import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
+import io.livemirror.sql.ast.DefinitionStatement.ColumnDefinition;
+import io.livemirror.sql.ast.DefinitionStatement.CreateTable;
+import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
+import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
+import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
+import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
+import io.livemirror.sql.ast.DefinitionStatement.TableAction;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses CREATE TABLE and ALTER TABLE. UNIQUE, CHECK and foreign key constraints are accepted and discarded, because
+ * the source enforces them; a source's own definition can therefore be pasted unchanged.
+ */
+final class TableDefinitionParser {
+    private final TokenStream tokens;
+    private final ExpressionParser expressions;
+    private final TypeParser types;
+    private List<String> primaryKey = List.of();
+
+    TableDefinitionParser(TokenStream tokens, ExpressionParser expressions) {
+        this.tokens = tokens;
+        this.expressions = expressions;
+        this.types = new TypeParser(tokens);
+    }
+
+    CreateTable parseCreateTable() {
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        QualifiedName name = tokens.readQualifiedName();
+        if (!tokens.accept("(")) {
+            throw tokens.createUnsupportedClause("CREATE TABLE ...");
+        }
+        List<ColumnDefinition> columns = new ArrayList<>();
+        List<String> shardKey = List.of();
+        do {
+            if (tokens.accept("shard", "key")) {
+                shardKey = readColumnNames();
+            } else if (tokens.isAt("like")) {
+                throw tokens.createUnsupported("CREATE TABLE ... LIKE");
+            } else if (!parseConstraint(null)) {
+                columns.add(parseColumn());
+            }
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        if (tokens.accept("shard", "key")) {
+            shardKey = readColumnNames();
+        }
+        if (!tokens.isAtStatementEnd()) {
+            throw tokens.createUnsupportedClause("CREATE TABLE ...");
+        }
+        return new CreateTable(name, ifNotExists, columns, primaryKey, shardKey);
+    }
+
+    private ColumnDefinition parseColumn() {
+        String name = tokens.readIdentifier();
+        TypeName type = types.parseType();
+        boolean notNull = false;
+        ExpressionNode defaultValue = null;
+        while (true) {
+            if (tokens.accept("not", "null")) {
+                notNull = true;
+            } else if (tokens.accept("default")) {
+                defaultValue = expressions.parseArithmetic();
+            } else if (tokens.isAt("generated")
+                    || (tokens.isAt("collate") && !tokens.peekToken(1).text().equals("C"))) {
+                throw tokens.createUnsupportedClause("the column clause");
+            } else if (tokens.accept("collate")) {
+                tokens.readToken();
+            } else if (!tokens.accept("null") && !parseConstraint(name)) {
+                return new ColumnDefinition(name, type, notNull, defaultValue);
+            }
+        }
+    }
+
+    /** Parses a constraint of {@code columnName}, or of the table if it is null. Returns false if none is next. */
+    private boolean parseConstraint(@Nullable String columnName) {
+        if (tokens.accept("constraint")) {
+            tokens.readIdentifier();
+        }
+        if (tokens.accept("primary", "key")) {
+            if (!primaryKey.isEmpty()) {
+                throw new LivemirrorException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "multiple primary keys are not allowed",
+                        tokens.getPosition(),
+                        null);
+            }
+            primaryKey = columnName == null ? readColumnNames() : List.of(columnName);
+        } else if (tokens.accept("unique")) {
+            tokens.readOptionalColumnNames();
+        } else if (tokens.accept("check")) {
+            tokens.readParenthesizedList(expressions::parseExpression);
+        } else if (tokens.accept("foreign", "key")) {
+            readColumnNames();
+            skipReferences();
+        } else if (tokens.isAt("references")) {
+            skipReferences();
+        } else {
+            return false;
+        }
+        if (tokens.isAt("deferrable")) {
+            throw tokens.createUnsupported("a deferrable constraint");
+        }
+        return true;
+    }
+
+    private void skipReferences() {
+        tokens.expect("references");
+        tokens.readQualifiedName();
+        tokens.readOptionalColumnNames();
+        while (tokens.accept("on", "delete") || tokens.accept("on", "update")) {
+            tokens.acceptAny("set", "no");
+            tokens.readLabel();
+        }
+    }
+
+    AlterTable parseAlterTable() {
+        boolean ifExists = tokens.accept("if", "exists");
+        tokens.accept("only");
+        AlterTable statement = new AlterTable(tokens.readQualifiedName(), ifExists, tokens.readList(this::parseAction));
+        if (!primaryKey.isEmpty()) {
+            throw tokens.createUnsupported("changing the primary key");
+        }
+        return statement;
+    }
+
+    private TableAction parseAction() {
+        if (tokens.accept("set", "shard", "key")) {
+            return new SetShardKey(readColumnNames());
+        } else if (tokens.accept("drop", "shard", "key")) {
+            return new SetShardKey(List.of());
+        } else if (tokens.accept("rename", "to")) {
+            return new RenameTable(tokens.readIdentifier());
+        } else if (acceptColumnAction("add")) {
+            boolean ifNotExists = tokens.accept("if", "not", "exists");
+            return new AddColumn(parseColumn(), ifNotExists);
+        } else if (acceptColumnAction("drop")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            DropColumn action = new DropColumn(tokens.readIdentifier(), ifExists);
+            tokens.accept("restrict");
+            return action;
+        } else if (acceptColumnAction("rename")) {
+            String columnName = tokens.readIdentifier();
+            tokens.expect("to");
+            return new RenameColumn(columnName, tokens.readIdentifier());
+        } else if (acceptColumnAction("alter")) {
+            return parseAlterColumn(tokens.readIdentifier());
+        }
+        throw tokens.createUnsupportedClause("ALTER TABLE ...");
+    }
+
+    private boolean acceptColumnAction(String verb) {
+        if (!tokens.accept(verb)) {
+            return false;
+        }
+        if (!tokens.accept("column") && !tokens.isAtIdentifier()) {
+            throw tokens.createUnsupportedClause("ALTER TABLE ... " + verb.toUpperCase(Locale.ROOT));
+        }
+        return true;
+    }
+
+    private TableAction parseAlterColumn(String columnName) {
+        if (tokens.accept("drop", "not", "null")) {
+            return new DropNotNull(columnName);
+        }
+        if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+            TypeName type = types.parseType();
+            if (!tokens.isAt("using")) {
+                return new AlterColumnType(columnName, type);
+            }
+        }
+        throw tokens.createUnsupportedClause("ALTER COLUMN ...");
+    }
+
+    private List<String> readColumnNames() {
+        return tokens.readParenthesizedList(tokens::readIdentifier);
+    }
+}

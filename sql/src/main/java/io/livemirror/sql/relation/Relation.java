@@ -1,0 +1,28 @@
+package io.livemirror.sql.relation;
+
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import java.util.List;
+
+/** A table or view that a FROM clause can name. */
+public sealed interface Relation {
+    record Column(String name, DataType type) {}
+
+    /**
+     * A mirrored table.
+     *
+     * @param shardKeyColumnIds empty unless the table declares a shard key; rows with equal shard keys, in any tables,
+     *     are in the same source
+     */
+    record MirroredTable(TableSchema schema, List<Integer> shardKeyColumnIds) implements Relation {}
+
+    /**
+     * A view, which the planner expands.
+     *
+     * @param columnNames replace the first names of the query's columns
+     */
+    record View(String schemaName, String name, List<String> columnNames, String queryText) implements Relation {}
+
+    /** A system or catalog relation, whose rows the gateway supplies when the query runs. */
+    record VirtualTable(String schemaName, String name, List<Column> columns) implements Relation {}
+}

@@ -1,0 +1,16 @@
+package io.livemirror.sql.relation;
+
+import org.jspecify.annotations.Nullable;
+
+/** One session's view of the catalog while a statement is planned. */
+public interface RelationLookup {
+    /** Returns the relation, or null. A null {@code schemaName} is resolved through the session's search path. */
+    @Nullable
+    Relation findRelation(@Nullable String schemaName, String name);
+
+    /** Returns recent statistics without blocking. */
+    TableStatistics getStatistics(int tableId);
+
+    /** Returns the number of sources in the catalog. With one source, every join and aggregate is co-located. */
+    int getSourceCount();
+}
