@@ -1,0 +1,187 @@
+package io.livemirror.core.encoding;
+
+import io.livemirror.core.encoding.BlockHeader.Encoding;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the consecutive blocks of one column. Strings use the column's dictionary until it is full. */
+public final class BlockEncoder {
+    /** A shorter common prefix saves too little to give up decoding a block with one bulk copy. */
+    private static final int MIN_PREFIX_LENGTH = 3;
+
+    private static final int MAX_PREFIX_LENGTH = 255;
+    /** Shared by the columns that one thread encodes, because a node has thousands of open columns. */
+    private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
+
+    private @Nullable DictionaryBuilder dictionaryBuilder;
+    private @Nullable Dictionary dictionary;
+    private boolean isDictionaryClosed;
+
+    /** The first {@code size} bytes of {@code data}, which are valid until the thread encodes another block. */
+    public record EncodedBlock(BlockHeader header, byte[] data, int size) {}
+
+    private static final class Workspace {
+        final long[] codes = new long[EncodedColumn.BLOCK_ROW_COUNT];
+        final byte[] output = new byte[1 << 17];
+    }
+
+    /** Returns the dictionary that covers all blocks so far, or null if none of them uses one. */
+    public @Nullable Dictionary getDictionary() {
+        return dictionary;
+    }
+
+    public EncodedBlock encodeBlock(ColumnVector vector, int rowCount) {
+        if (vector instanceof LongVector longs) {
+            return packLongs(Encoding.PACKED, longs.values(), longs.nulls(), rowCount);
+        }
+        if (!isDictionaryClosed) {
+            if (dictionaryBuilder == null) {
+                dictionaryBuilder = new DictionaryBuilder();
+            }
+            long[] codes = WORKSPACES.get().codes;
+            if (dictionaryBuilder.assignCodes(vector, rowCount, codes)) {
+                dictionary = dictionaryBuilder.getDictionary();
+                return packLongs(Encoding.DICTIONARY, codes, vector.nulls(), rowCount);
+            }
+            isDictionaryClosed = true;
+            dictionaryBuilder = null;
+        }
+        return encodeBytes(
+                vector instanceof DictionaryVector coded ? coded.flatten(rowCount) : (BytesVector) vector, rowCount);
+    }
+
+    static ColumnStatistics computeStatistics(long[] values, boolean @Nullable [] nulls, int from, int to) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        if (nulls == null) {
+            for (int rowIndex = from; rowIndex < to; rowIndex++) {
+                minimum = Math.min(minimum, values[rowIndex]);
+                maximum = Math.max(maximum, values[rowIndex]);
+            }
+            return new ColumnStatistics(minimum, maximum, false);
+        }
+        long anyNull = 0;
+        for (int rowIndex = from; rowIndex < to; rowIndex++) {
+            long nullMask = nulls[rowIndex] ? -1 : 0;
+            long value = values[rowIndex] & ~nullMask;
+            minimum = Math.min(minimum, value | (nullMask & Long.MAX_VALUE));
+            maximum = Math.max(maximum, value | (nullMask & Long.MIN_VALUE));
+            anyNull |= nullMask;
+        }
+        return new ColumnStatistics(minimum, maximum, anyNull != 0);
+    }
+
+    private static EncodedBlock packLongs(Encoding encoding, long[] values, boolean @Nullable [] nulls, int rowCount) {
+        ColumnStatistics statistics = computeStatistics(values, nulls, 0, rowCount);
+        int width = PackedBlock.computeWidth(statistics);
+        long base = PackedBlock.computeBase(statistics, width);
+        int offset = NullBitmaps.computeByteSize(rowCount, statistics);
+        int size = offset + PackedBlock.padRowCount(rowCount) * width;
+        byte[] output = WORKSPACES.get().output;
+        if (width > 0) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                // Each store overwrites the excess high bytes of the previous one.
+                ByteArrays.putLong(output, offset + rowIndex * width, values[rowIndex] - base);
+            }
+            Arrays.fill(output, offset + rowCount * width, size, (byte) 0);
+        }
+        if (nulls != null && statistics.hasNulls()) {
+            writeNullBitmap(nulls, rowCount, output);
+            for (int wordIndex = 0; wordIndex * Long.BYTES < offset; wordIndex++) {
+                for (long word = ByteArrays.getLong(output, wordIndex * Long.BYTES); word != 0; word &= word - 1) {
+                    int rowIndex = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+                    putValue(output, offset + rowIndex * width, width, statistics.minimum() - base);
+                }
+            }
+        }
+        return new EncodedBlock(new BlockHeader(encoding, rowCount, width, 0, statistics), output, size);
+    }
+
+    private static void putValue(byte[] output, int offset, int width, long value) {
+        switch (width) {
+            case 0 -> {}
+            case 1 -> output[offset] = (byte) value;
+            case 2 -> ByteArrays.putShort(output, offset, (short) value);
+            case 4 -> ByteArrays.putInt(output, offset, (int) value);
+            default -> ByteArrays.putLong(output, offset, value);
+        }
+    }
+
+    private static void writeNullBitmap(boolean[] nulls, int rowCount, byte[] output) {
+        for (int wordStart = 0; wordStart < rowCount; wordStart += Long.SIZE) {
+            long word = 0;
+            for (int bit = Math.min(Long.SIZE, rowCount - wordStart) - 1; bit >= 0; bit--) {
+                word = word << 1 | (nulls[wordStart + bit] ? 1 : 0);
+            }
+            ByteArrays.putLong(output, wordStart / Byte.SIZE, word);
+        }
+    }
+
+    private static EncodedBlock encodeBytes(BytesVector vector, int rowCount) {
+        int firstValueIndex = 0;
+        while (firstValueIndex < rowCount - 1 && vector.isNull(firstValueIndex)) {
+            firstValueIndex++;
+        }
+        int prefixLength = findPrefixLength(vector, firstValueIndex, rowCount);
+        int minimumLength = Integer.MAX_VALUE;
+        int maximumLength = 0;
+        long suffixByteCount = 0;
+        boolean hasNulls = false;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            boolean isNull = vector.isNull(rowIndex);
+            int length = isNull ? 0 : vector.lengths()[rowIndex] - prefixLength;
+            minimumLength = Math.min(minimumLength, length);
+            maximumLength = Math.max(maximumLength, length);
+            suffixByteCount += length;
+            hasNulls |= isNull;
+        }
+        ColumnStatistics statistics = new ColumnStatistics(minimumLength, maximumLength, hasNulls);
+        int width = minimumLength == maximumLength ? 0 : suffixByteCount <= 0xFFFF ? Short.BYTES : Integer.BYTES;
+        int offsetsStart = NullBitmaps.computeByteSize(rowCount, statistics);
+        int prefixStart = offsetsStart + (rowCount + 1) * width;
+        int suffixesStart = prefixStart + prefixLength;
+        // The padding lets readers copy a value in whole words.
+        int size = Math.toIntExact(suffixesStart + suffixByteCount + Long.BYTES);
+        byte[] reusable = WORKSPACES.get().output;
+        byte[] output = size <= reusable.length ? reusable : new byte[size];
+        boolean[] nulls = vector.nulls();
+        if (nulls != null && hasNulls) {
+            writeNullBitmap(nulls, rowCount, output);
+        }
+        System.arraycopy(vector.data(), vector.starts()[firstValueIndex], output, prefixStart, prefixLength);
+        int position = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            putValue(output, offsetsStart + rowIndex * width, width, position);
+            if (!vector.isNull(rowIndex)) {
+                int length = vector.lengths()[rowIndex] - prefixLength;
+                int start = vector.starts()[rowIndex] + prefixLength;
+                System.arraycopy(vector.data(), start, output, suffixesStart + position, length);
+                position += length;
+            }
+        }
+        putValue(output, offsetsStart + rowCount * width, width, position);
+        ByteArrays.putLong(output, suffixesStart + position, 0);
+        return new EncodedBlock(
+                new BlockHeader(Encoding.BYTES, rowCount, width, prefixLength, statistics), output, size);
+    }
+
+    private static int findPrefixLength(BytesVector vector, int firstValueIndex, int rowCount) {
+        byte[] data = vector.data();
+        int firstStart = vector.starts()[firstValueIndex];
+        int prefixLength =
+                vector.isNull(firstValueIndex) ? 0 : Math.min(MAX_PREFIX_LENGTH, vector.lengths()[firstValueIndex]);
+        for (int rowIndex = firstValueIndex + 1; rowIndex < rowCount && prefixLength >= MIN_PREFIX_LENGTH; rowIndex++) {
+            if (!vector.isNull(rowIndex)) {
+                int start = vector.starts()[rowIndex];
+                int length = Math.min(prefixLength, vector.lengths()[rowIndex]);
+                int mismatch = Arrays.mismatch(data, firstStart, firstStart + length, data, start, start + length);
+                prefixLength = mismatch < 0 ? length : mismatch;
+            }
+        }
+        return prefixLength >= MIN_PREFIX_LENGTH ? prefixLength : 0;
+    }
+}

@@ -1,0 +1,56 @@
+package io.livemirror.core.encoding;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/** Little-endian access to byte arrays, and a hash of short byte strings. */
+public final class ByteArrays {
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, Layouts.ORDER);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, Layouts.ORDER);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, Layouts.ORDER);
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private ByteArrays() {}
+
+    public static long getLong(byte[] data, int offset) {
+        return (long) LONGS.get(data, offset);
+    }
+
+    public static void putLong(byte[] data, int offset, long value) {
+        LONGS.set(data, offset, value);
+    }
+
+    static void putInt(byte[] data, int offset, int value) {
+        INTS.set(data, offset, value);
+    }
+
+    static void putShort(byte[] data, int offset, short value) {
+        SHORTS.set(data, offset, value);
+    }
+
+    /** Returns the first {@code min(length, 8)} bytes as a long whose remaining bytes are zero. */
+    public static long getPartialLong(byte[] data, int offset, int length) {
+        if (offset + Long.BYTES <= data.length) {
+            long word = getLong(data, offset);
+            return length >= Long.BYTES ? word : word & ((1L << (length * Byte.SIZE)) - 1);
+        }
+        long word = 0;
+        for (int index = 0; index < length; index++) {
+            word |= (data[offset + index] & 0xFFL) << (index * Byte.SIZE);
+        }
+        return word;
+    }
+
+    /** Returns a hash whose high and low bits all depend on every byte. */
+    public static long hashBytes(byte[] data, int start, int length) {
+        long hash = length;
+        for (int index = 0; index < length; index += Long.BYTES) {
+            hash = mixBits(hash ^ getPartialLong(data, start + index, length - index));
+        }
+        return hash;
+    }
+
+    public static long mixBits(long value) {
+        return Math.unsignedMultiplyHigh(value, HASH_MULTIPLIER) ^ (value * HASH_MULTIPLIER);
+    }
+}

@@ -1,0 +1,13 @@
+package io.livemirror.core.encoding;
+
+import io.livemirror.core.vector.BytesVector;
+import java.util.Arrays;
+
+/** The distinct strings of a column's dictionary blocks, in order of first appearance. Immutable. */
+public record Dictionary(BytesVector values, int size) {
+    public boolean equalsEntry(int code, byte[] data, int start, int length) {
+        int entryStart = values.starts()[code];
+        return Arrays.equals(
+                values.data(), entryStart, entryStart + values.lengths()[code], data, start, start + length);
+    }
+}

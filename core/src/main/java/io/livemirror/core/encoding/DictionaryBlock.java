@@ -1,0 +1,51 @@
+package io.livemirror.core.encoding;
+
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+
+/** Byte strings as packed indexes into the column's dictionary. */
+public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implements ColumnBlock {
+    @Override
+    public ColumnStatistics statistics() {
+        return codes.statistics();
+    }
+
+    @Override
+    public boolean isNull(int rowIndex) {
+        return codes.isNull(rowIndex);
+    }
+
+    @Override
+    public boolean equalsBytes(int rowIndex, byte[] data, int start, int length) {
+        return dictionary.equalsEntry((int) codes.getLong(rowIndex), data, start, length);
+    }
+
+    @Override
+    public void gather(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        int offset = target.getRowCount();
+        if (target.acceptsCodes(dictionary)) {
+            int[] targetCodes = target.extendCodes(dictionary, to - from);
+            PackedKernels.gatherInts(codes, rowIndexes, from, to, (int) codes.getBase(), targetCodes, offset);
+        } else {
+            BytesVector values = dictionary.values();
+            for (int index = from; index < to; index++) {
+                int code = (int) codes.getLong(rowIndexes[index] & EncodedColumn.BLOCK_MASK);
+                target.appendBytes(values.data(), values.starts()[code], values.lengths()[code]);
+            }
+        }
+        codes.gatherNulls(rowIndexes, from, to, target, offset);
+    }
+
+    @Override
+    public ColumnVector read(BlockSelection selection, VectorBuffer buffer) {
+        buffer.reset();
+        codes.readDifferences(selection, 0, buffer.extendCodes(dictionary, selection.getCount()));
+        codes.readNulls(selection, buffer);
+        return buffer.toVector();
+    }
+
+    @Override
+    public void filterNulls(boolean isNullKept, BlockSelection selection) {
+        codes.filterNulls(isNullKept, selection);
+    }
+}

@@ -1,0 +1,89 @@
+package io.livemirror.core.encoding;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+
+/** One column of a row group, as blocks of {@link #BLOCK_ROW_COUNT} rows. Any number of threads may read it. */
+public interface EncodedColumn {
+    int BLOCK_SHIFT = 11;
+    int BLOCK_ROW_COUNT = 1 << BLOCK_SHIFT;
+    /** Extracts the index within its block from a row index. */
+    int BLOCK_MASK = BLOCK_ROW_COUNT - 1;
+
+    DataType getType();
+
+    int getRowCount();
+
+    ColumnStatistics getStatistics();
+
+    /** Returns a block whose checksum, if it has one, has been verified. */
+    ColumnBlock getBlock(int blockIndex);
+
+    /** Returns the statistics of a block without reading its data. */
+    default ColumnStatistics getBlockStatistics(int blockIndex) {
+        return getBlock(blockIndex).statistics();
+    }
+
+    default boolean isNull(int rowIndex) {
+        return getBlock(rowIndex >>> BLOCK_SHIFT).isNull(rowIndex & BLOCK_MASK);
+    }
+
+    default long getLong(int rowIndex) {
+        return getBlock(rowIndex >>> BLOCK_SHIFT).getLong(rowIndex & BLOCK_MASK);
+    }
+
+    default byte[] copyBytes(int rowIndex) {
+        VectorBuffer buffer = new VectorBuffer(getType());
+        decodeRange(rowIndex, 1, buffer);
+        ColumnVector vector = buffer.toVector();
+        return (vector instanceof DictionaryVector coded ? coded.flatten(1) : (BytesVector) vector).copyValue(0);
+    }
+
+    /** Returns whether a non-null value has the same representation as the non-null row {@code probeIndex}. */
+    default boolean equalsValue(int rowIndex, ColumnVector probe, int probeIndex) {
+        return switch (probe) {
+            case LongVector longs -> getLong(rowIndex) == longs.values()[probeIndex];
+            case BytesVector bytes ->
+                getBlock(rowIndex >>> BLOCK_SHIFT)
+                        .equalsBytes(
+                                rowIndex & BLOCK_MASK,
+                                bytes.data(),
+                                bytes.starts()[probeIndex],
+                                bytes.lengths()[probeIndex]);
+            case DictionaryVector coded -> equalsValue(rowIndex, coded.dictionary(), coded.codes()[probeIndex]);
+        };
+    }
+
+    /** Appends the rows {@code rowIndexes[from..to)} to {@code target}. Ascending indexes are fastest. */
+    default void gather(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        int runStart = from;
+        while (runStart < to) {
+            int blockIndex = rowIndexes[runStart] >>> BLOCK_SHIFT;
+            int runEnd = runStart + 1;
+            while (runEnd < to && rowIndexes[runEnd] >>> BLOCK_SHIFT == blockIndex) {
+                runEnd++;
+            }
+            getBlock(blockIndex).gather(rowIndexes, runStart, runEnd, target);
+            runStart = runEnd;
+        }
+    }
+
+    /** Appends {@code count} consecutive rows to {@code target}. */
+    default void decodeRange(int startRowIndex, int count, VectorBuffer target) {
+        int end = startRowIndex + count;
+        int rowIndex = startRowIndex;
+        while (rowIndex < end) {
+            int from = rowIndex & BLOCK_MASK;
+            int runLength = Math.min(end - rowIndex, BLOCK_ROW_COUNT - from);
+            getBlock(rowIndex >>> BLOCK_SHIFT).gather(BlockSelection.ALL_ROW_INDEXES, from, from + runLength, target);
+            rowIndex += runLength;
+        }
+    }
+
+    static int countBlocks(int rowCount) {
+        return Math.ceilDiv(rowCount, BLOCK_ROW_COUNT);
+    }
+}

@@ -1,0 +1,147 @@
+package io.livemirror.core.encoding;
+
+import io.livemirror.core.vector.ColumnVector;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * Longs in frame-of-reference encoding: signed differences of {@code width} bytes from a base. The values are padded to
+ * a multiple of 64 rows, so that kernels need no remainder loop. A null row holds the minimum.
+ */
+public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnStatistics statistics)
+        implements ColumnBlock {
+    /** Below this count, loading each selected value is cheaper than compressing every vector of the block. */
+    private static final int MIN_DENSE_COUNT = 256;
+
+    /** Returns the smallest width that holds the values within {@code statistics}. */
+    static int computeWidth(ColumnStatistics statistics) {
+        if (statistics.maximum() <= statistics.minimum()) {
+            return 0;
+        }
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(statistics.maximum() - statistics.minimum());
+        return bitCount <= 8 ? 1 : bitCount <= 16 ? 2 : bitCount <= 32 ? 4 : 8;
+    }
+
+    /** Returns the base that maps the minimum to the lowest signed value of {@code width} bytes. */
+    static long computeBase(ColumnStatistics statistics, int width) {
+        if (width == Long.BYTES || statistics.maximum() < statistics.minimum()) {
+            return 0;
+        }
+        return width == 0 ? statistics.minimum() : statistics.minimum() + (1L << (width * Byte.SIZE - 1));
+    }
+
+    static int padRowCount(int rowCount) {
+        return (rowCount + Long.SIZE - 1) & -Long.SIZE;
+    }
+
+    long getBase() {
+        return computeBase(statistics, width);
+    }
+
+    int getValueOffset() {
+        return NullBitmaps.computeByteSize(rowCount, statistics);
+    }
+
+    @Override
+    public boolean isNull(int rowIndex) {
+        return statistics.hasNulls() && NullBitmaps.isNull(data, rowIndex);
+    }
+
+    @Override
+    public long getLong(int rowIndex) {
+        return getBase() + PackedKernels.loadDifference(data, getValueOffset(), width, rowIndex);
+    }
+
+    @Override
+    public void gather(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        int offset = target.getRowCount();
+        PackedKernels.gatherLongs(this, rowIndexes, from, to, target.extendLongs(to - from), offset);
+        gatherNulls(rowIndexes, from, to, target, offset);
+    }
+
+    void gatherNulls(int[] rowIndexes, int from, int to, VectorBuffer target, int offset) {
+        if (statistics.hasNulls()) {
+            NullBitmaps.gatherNulls(data, rowIndexes, from, to, target.getMutableNulls(), offset);
+        }
+    }
+
+    @Override
+    public ColumnVector read(BlockSelection selection, VectorBuffer buffer) {
+        buffer.reset();
+        int count = selection.getCount();
+        long[] values = buffer.extendLongs(count);
+        if (width == 0) {
+            Arrays.fill(values, 0, count, getBase());
+        } else if (isDense(selection)) {
+            PackedKernels.compressLongs(this, selection.getWords(), values);
+        } else {
+            PackedKernels.gatherLongs(this, selection.getRowIndexes(), 0, count, values, 0);
+        }
+        readNulls(selection, buffer);
+        return buffer.toVector();
+    }
+
+    /**
+     * Writes {@code value - origin} of each selected row to {@code target}, which needs {@link
+     * VectorBuffer#PADDING} spare elements. The differences must fit an int. A null row yields the minimum's.
+     */
+    public void readDifferences(BlockSelection selection, long origin, int[] target) {
+        int addend = (int) (getBase() - origin);
+        if (width == 0) {
+            Arrays.fill(target, 0, selection.getCount(), addend);
+        } else if (width < Long.BYTES && isDense(selection)) {
+            PackedKernels.compressInts(this, selection.getWords(), addend, target);
+        } else {
+            PackedKernels.gatherInts(this, selection.getRowIndexes(), 0, selection.getCount(), addend, target, 0);
+        }
+    }
+
+    void readNulls(BlockSelection selection, VectorBuffer buffer) {
+        if (statistics.hasNulls()) {
+            NullBitmaps.markSelectedNulls(data, rowCount, selection.getWords(), buffer.getMutableNulls());
+        }
+    }
+
+    private static boolean isDense(BlockSelection selection) {
+        return PackedKernels.HAS_FAST_COMPRESS && selection.getCount() >= MIN_DENSE_COUNT;
+    }
+
+    @Override
+    public void filterNulls(boolean isNullKept, BlockSelection selection) {
+        NullBitmaps.filterNulls(data, rowCount, statistics, isNullKept, selection);
+    }
+
+    /** Keeps the selected non-null rows in {@code [lower, upper]}, or those outside it if {@code isNegated}. */
+    public void filterRange(long lower, long upper, boolean isNegated, BlockSelection selection) {
+        filterNulls(false, selection);
+        long clampedLower = Math.max(lower, statistics.minimum());
+        long clampedUpper = Math.min(upper, statistics.maximum());
+        boolean matchesNone = clampedLower > clampedUpper;
+        if (matchesNone || (clampedLower == statistics.minimum() && clampedUpper == statistics.maximum())) {
+            if (matchesNone != isNegated) {
+                selection.clear();
+            }
+            return;
+        }
+        long base = getBase();
+        FilterKernels.filterRange(
+                this, clampedLower - base, clampedUpper - base, isNegated ? -1 : 0, selection.getMutableWords());
+    }
+
+    /**
+     * Keeps the selected non-null rows for which {@code matches[value - origin]} is 1. {@code matches} must cover the
+     * block's statistics and have at least 64 more elements.
+     */
+    public void filterByTable(byte[] matches, long origin, BlockSelection selection) {
+        filterNulls(false, selection);
+        if (statistics.maximum() < statistics.minimum()) {
+            return;
+        }
+        int tableOffset = (int) (statistics.minimum() - origin);
+        if (width > 0) {
+            FilterKernels.filterByTable(this, matches, tableOffset, selection.getMutableWords());
+        } else if (matches[tableOffset] == 0) {
+            selection.clear();
+        }
+    }
+}

@@ -1,0 +1,255 @@
+package io.livemirror.core.encoding;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable, growable vector of a table column's stored representation, into which blocks decode. Byte strings stay
+ * dictionary codes while all of them come from one dictionary. Appending never modifies earlier rows, so a vector from
+ * {@link #toVector} is valid until {@link #reset}.
+ */
+public final class VectorBuffer {
+    /** Spare elements after the last row, which kernels that store whole vectors may overwrite. */
+    public static final int PADDING = 16;
+
+    private static final int MAX_DATA_SIZE = Integer.MAX_VALUE - (1 << 16);
+    private static final int MAX_INHERITED_DATA_SIZE = 1 << 16;
+    private static final int[] NO_INTS = {};
+
+    private final boolean holdsLongs;
+    private final int scale;
+    private long[] longs = {};
+    private int[] codes = NO_INTS;
+    private int[] starts = NO_INTS;
+    private int[] lengths = NO_INTS;
+    private byte[] data = {};
+    private boolean[] nulls = {};
+    private @Nullable Dictionary dictionary;
+    private boolean hasNulls;
+    private int rowCount;
+    private int capacity;
+    private int dataSize;
+
+    public VectorBuffer(DataType type) {
+        holdsLongs = type.getPhysicalType() == PhysicalType.LONG;
+        scale = type.scale();
+    }
+
+    private VectorBuffer(VectorBuffer template) {
+        holdsLongs = template.holdsLongs;
+        scale = template.scale;
+        capacity = template.capacity;
+        data = new byte[Math.min(template.data.length, MAX_INHERITED_DATA_SIZE)];
+    }
+
+    /** Returns an empty buffer of the same type and capacity that shares no array with this one. */
+    VectorBuffer createEmptyCopy() {
+        return new VectorBuffer(this);
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the bytes that the strings occupy. */
+    public int getDataSize() {
+        return dataSize;
+    }
+
+    public void reset() {
+        if (hasNulls) {
+            Arrays.fill(nulls, 0, rowCount, false);
+        }
+        hasNulls = false;
+        dictionary = null;
+        rowCount = 0;
+        dataSize = 0;
+    }
+
+    public ColumnVector toVector() {
+        boolean[] nullFlags = hasNulls ? nulls : null;
+        if (holdsLongs) {
+            return new LongVector(longs, nullFlags, scale);
+        }
+        return dictionary == null
+                ? new BytesVector(data, starts, lengths, nullFlags)
+                : new DictionaryVector(codes, nullFlags, dictionary.values(), dictionary.size());
+    }
+
+    public void appendNull() {
+        int rowIndex = rowCount;
+        if (holdsLongs) {
+            extendLongs(1)[rowIndex] = 0;
+        } else {
+            appendBytes(data, 0, 0);
+        }
+        getMutableNulls()[rowIndex] = true;
+    }
+
+    public void appendLong(long value) {
+        int rowIndex = rowCount;
+        extendLongs(1)[rowIndex] = value;
+    }
+
+    public void appendBytes(byte[] source, int start, int length) {
+        reserveBytes(1, length);
+        storeBytes(rowCount++, source, start, length);
+    }
+
+    /** Copies {@code count} rows of {@code vector} from {@code offset}. */
+    public void appendRange(ColumnVector vector, int offset, int count) {
+        int targetIndex = rowCount;
+        if (vector instanceof LongVector source) {
+            System.arraycopy(source.values(), offset, extendLongs(count), targetIndex, count);
+        } else {
+            for (int rowIndex = offset; rowIndex < offset + count; rowIndex++) {
+                appendString(vector, rowIndex);
+            }
+        }
+        boolean[] sourceNulls = vector.nulls();
+        if (sourceNulls != null) {
+            System.arraycopy(sourceNulls, offset, getMutableNulls(), targetIndex, count);
+        }
+    }
+
+    /** Copies the rows {@code rowIndexes[from..to)} of {@code vector}. */
+    public void appendRows(ColumnVector vector, int[] rowIndexes, int from, int to) {
+        appendRows(vector, rowIndexes, from, to, -1);
+    }
+
+    void appendRows(ColumnVector vector, int[] rowIndexes, int from, int to, int rowIndexMask) {
+        int shift = rowCount - from;
+        if (vector instanceof LongVector source) {
+            long[] target = extendLongs(to - from);
+            for (int index = from; index < to; index++) {
+                target[index + shift] = source.values()[rowIndexes[index] & rowIndexMask];
+            }
+        } else {
+            for (int index = from; index < to; index++) {
+                appendString(vector, rowIndexes[index] & rowIndexMask);
+            }
+        }
+        boolean[] sourceNulls = vector.nulls();
+        if (sourceNulls != null) {
+            boolean[] target = getMutableNulls();
+            for (int index = from; index < to; index++) {
+                target[index + shift] = sourceNulls[rowIndexes[index] & rowIndexMask];
+            }
+        }
+    }
+
+    private void appendString(ColumnVector vector, int rowIndex) {
+        if (vector instanceof DictionaryVector coded) {
+            appendString(coded.dictionary(), coded.codes()[rowIndex]);
+        } else {
+            BytesVector source = (BytesVector) vector;
+            appendBytes(source.data(), source.starts()[rowIndex], source.lengths()[rowIndex]);
+        }
+    }
+
+    /** Adds {@code count} rows and returns the array in which the caller stores their values. */
+    long[] extendLongs(int count) {
+        reserveRows(count);
+        if (longs.length < capacity) {
+            longs = Arrays.copyOf(longs, capacity);
+        }
+        rowCount += count;
+        return longs;
+    }
+
+    boolean acceptsCodes(Dictionary candidate) {
+        return rowCount == 0 || candidate.equals(dictionary);
+    }
+
+    /** Adds {@code count} rows and returns the array in which the caller stores their codes. */
+    int[] extendCodes(Dictionary codeDictionary, int count) {
+        reserveRows(count);
+        if (codes.length < capacity) {
+            codes = Arrays.copyOf(codes, capacity);
+        }
+        dictionary = codeDictionary;
+        rowCount += count;
+        return codes;
+    }
+
+    /** Adds {@code count} rows and {@code byteCount} bytes, and returns the arrays in which the caller stores them. */
+    BytesVector extendBytes(int count, long byteCount) {
+        reserveBytes(count, byteCount);
+        rowCount += count;
+        dataSize += (int) byteCount;
+        return new BytesVector(data, starts, lengths, null);
+    }
+
+    /** Returns the null flags, which are false unless the caller has set them. */
+    boolean[] getMutableNulls() {
+        if (nulls.length < capacity) {
+            nulls = Arrays.copyOf(nulls, capacity);
+        }
+        hasNulls = true;
+        return nulls;
+    }
+
+    private void reserveRows(int count) {
+        if (rowCount + count + PADDING > capacity) {
+            int requiredCount = rowCount + count;
+            capacity = Math.max(Long.SIZE, Integer.highestOneBit(Math.max(1, requiredCount - 1)) << 1) + PADDING;
+            if (hasNulls) {
+                nulls = Arrays.copyOf(nulls, capacity);
+            }
+        }
+    }
+
+    private void reserveBytes(int count, long byteCount) {
+        reserveRows(count);
+        if (starts.length < capacity) {
+            starts = Arrays.copyOf(starts, capacity);
+            lengths = Arrays.copyOf(lengths, capacity);
+        }
+        if (dictionary != null) {
+            replaceCodesWithBytes(dictionary.values());
+        }
+        reserveData(byteCount);
+    }
+
+    private void reserveData(long byteCount) {
+        long requiredSize = dataSize + byteCount + PADDING;
+        if (requiredSize > data.length) {
+            if (requiredSize > MAX_DATA_SIZE) {
+                throw new LivemirrorException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "%d values of one column need %d bytes, above the limit of %d"
+                                .formatted(rowCount, requiredSize, MAX_DATA_SIZE));
+            }
+            data = Arrays.copyOf(data, Math.clamp(2L * data.length, (int) requiredSize, MAX_DATA_SIZE));
+        }
+    }
+
+    private void replaceCodesWithBytes(BytesVector values) {
+        dictionary = null;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int code = codes[rowIndex];
+            reserveData(values.lengths()[code]);
+            storeBytes(rowIndex, values.data(), values.starts()[code], values.lengths()[code]);
+        }
+    }
+
+    private void storeBytes(int rowIndex, byte[] source, int start, int length) {
+        if (length <= 2 * Long.BYTES && start + 2 * Long.BYTES <= source.length) {
+            ByteArrays.putLong(data, dataSize, ByteArrays.getLong(source, start));
+            ByteArrays.putLong(data, dataSize + Long.BYTES, ByteArrays.getLong(source, start + Long.BYTES));
+        } else {
+            System.arraycopy(source, start, data, dataSize, length);
+        }
+        starts[rowIndex] = dataSize;
+        lengths[rowIndex] = length;
+        dataSize += length;
+    }
+}

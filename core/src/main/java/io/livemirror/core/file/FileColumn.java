@@ -1,0 +1,122 @@
+package io.livemirror.core.file;
+
+import io.livemirror.core.encoding.ColumnBlock;
+import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.Dictionary;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.file.FileFormat.Extent;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.BytesVector;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a data file. Its heap footprint is one flag per block and a dictionary that the garbage collector may
+ * discard. The lazy fields are unsynchronized: a race only repeats a verification.
+ */
+final class FileColumn implements EncodedColumn {
+    private final FileContent content;
+    private final int columnId;
+    private final DataType type;
+    private final int rowCount;
+    private final ColumnStatistics statistics;
+    private final Extent dictionaryExtent;
+    private final Extent directoryExtent;
+    private final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
+    private @Nullable Directory directory;
+    private volatile SoftReference<@Nullable Dictionary> dictionary = new SoftReference<>(null);
+
+    private record Directory(MemorySegment entries, boolean[] verifiedBlocks) {}
+
+    FileColumn(
+            FileContent content,
+            int columnId,
+            DataType type,
+            int rowCount,
+            ColumnStatistics statistics,
+            Extent dictionaryExtent,
+            Extent directoryExtent) {
+        this.content = content;
+        this.columnId = columnId;
+        this.type = type;
+        this.rowCount = rowCount;
+        this.statistics = statistics;
+        this.dictionaryExtent = dictionaryExtent;
+        this.directoryExtent = directoryExtent;
+    }
+
+    @Override
+    public DataType getType() {
+        return type;
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public ColumnStatistics getStatistics() {
+        return statistics;
+    }
+
+    @Override
+    public ColumnStatistics getBlockStatistics(int blockIndex) {
+        return FileFormat.readBlockStatistics(getDirectory().entries, blockIndex);
+    }
+
+    @Override
+    public ColumnBlock getBlock(int blockIndex) {
+        Directory blocks = getDirectory();
+        Extent extent = FileFormat.readBlockExtent(blocks.entries, blockIndex);
+        if (!blocks.verifiedBlocks[blockIndex]) {
+            if (!content.hasValidChecksum(extent)) {
+                throw content.createChecksumError(extent, "block %d of column %d".formatted(blockIndex, columnId));
+            }
+            blocks.verifiedBlocks[blockIndex] = true;
+        }
+        int blockRowCount = Math.min(BLOCK_ROW_COUNT, rowCount - (blockIndex << BLOCK_SHIFT));
+        return FileFormat.readBlockHeader(blocks.entries, blockIndex, blockRowCount)
+                .openBlock(content.segment().asSlice(extent.offset(), extent.size()), dictionarySupplier);
+    }
+
+    private Directory getDirectory() {
+        Directory loaded = directory;
+        if (loaded == null) {
+            loaded = new Directory(
+                    content.verifyExtent(directoryExtent, "the directory of column " + columnId),
+                    new boolean[EncodedColumn.countBlocks(rowCount)]);
+            directory = loaded;
+        }
+        return loaded;
+    }
+
+    private Dictionary getDictionary() {
+        Dictionary loaded = dictionary.get();
+        if (loaded == null) {
+            loaded = readDictionary();
+            dictionary = new SoftReference<>(loaded);
+        }
+        return loaded;
+    }
+
+    private Dictionary readDictionary() {
+        ByteBuffer buffer =
+                DataFile.copyToBuffer(content.verifyExtent(dictionaryExtent, "the dictionary of column " + columnId));
+        int size = buffer.getInt();
+        int[] starts = new int[size];
+        int[] lengths = new int[size];
+        int byteCount = 0;
+        for (int code = 0; code < size; code++) {
+            starts[code] = byteCount;
+            lengths[code] = buffer.getInt();
+            byteCount += lengths[code];
+        }
+        byte[] data = new byte[byteCount + 2 * Long.BYTES];
+        buffer.get(data, 0, byteCount);
+        return new Dictionary(new BytesVector(data, starts, lengths, null), size);
+    }
+}

@@ -1,0 +1,100 @@
+package io.livemirror.core.file;
+
+import io.livemirror.core.encoding.BlockHeader;
+import io.livemirror.core.encoding.BlockHeader.Encoding;
+import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.Layouts;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a data file. All integers are little-endian.
+ *
+ * <pre>
+ * file       = column* section* footer trailer
+ * column     = block* dictionary directory
+ * dictionary = entryCount:i32 length:i32* bytes            (empty if no block uses one)
+ * directory  = (minimum:i64 maximum:i64 extent encoding:u8 width:u8 prefixLength:u8 hasNulls:u8)*
+ * footer     = rowCount:i32 columnCount:i32 columnEntry* sectionCount:i32 (sectionId:i32 extent)*
+ * columnEntry = columnId:i32 typeOid:i32 precision:i32 scale:i32 minimum:i64 maximum:i64 hasNulls:u8
+ *               dictionary:extent directory:extent
+ * extent     = offset:i64 size:i32 crc32c:i32
+ * trailer    = footer:extent version:i32 magic:i32
+ * </pre>
+ *
+ * The checksums form a tree from the trailer, so every byte that a reader uses is verified.
+ */
+final class FileFormat {
+    /** "LMDF". */
+    static final int MAGIC = 0x46444D4C;
+
+    static final int VERSION = 1;
+    static final int EXTENT_SIZE = 16;
+    static final int TRAILER_SIZE = EXTENT_SIZE + 2 * Integer.BYTES;
+    static final int COLUMN_ENTRY_SIZE = 33 + 2 * EXTENT_SIZE;
+    static final int DIRECTORY_ENTRY_SIZE = 20 + EXTENT_SIZE;
+
+    private static final int ENTRY_EXTENT_OFFSET = 16;
+    private static final int ENTRY_FLAGS_OFFSET = ENTRY_EXTENT_OFFSET + EXTENT_SIZE;
+    private static final Encoding[] ENCODINGS = Encoding.values();
+
+    private FileFormat() {}
+
+    /** A checksummed range of the file. */
+    record Extent(long offset, int size, int checksum) {
+        static Extent readFrom(ByteBuffer buffer) {
+            return new Extent(buffer.getLong(), buffer.getInt(), buffer.getInt());
+        }
+
+        void writeTo(ByteBuffer buffer) {
+            buffer.putLong(offset).putInt(size).putInt(checksum);
+        }
+    }
+
+    static ByteBuffer allocateBuffer(int size) {
+        return ByteBuffer.allocate(size).order(Layouts.ORDER);
+    }
+
+    static int computeChecksum(byte[] data, int size) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(data, 0, size);
+        return (int) checksum.getValue();
+    }
+
+    static void writeDirectoryEntry(ByteBuffer directory, BlockHeader header, Extent extent) {
+        directory
+                .putLong(header.statistics().minimum())
+                .putLong(header.statistics().maximum());
+        extent.writeTo(directory);
+        directory.put((byte) header.encoding().ordinal()).put((byte) header.width());
+        directory.put((byte) header.prefixLength()).put((byte)
+                (header.statistics().hasNulls() ? 1 : 0));
+    }
+
+    static ColumnStatistics readBlockStatistics(MemorySegment directory, int blockIndex) {
+        long offset = (long) blockIndex * DIRECTORY_ENTRY_SIZE;
+        return new ColumnStatistics(
+                directory.get(Layouts.LONG, offset),
+                directory.get(Layouts.LONG, offset + Long.BYTES),
+                directory.get(Layouts.BYTE, offset + ENTRY_FLAGS_OFFSET + 3) != 0);
+    }
+
+    static BlockHeader readBlockHeader(MemorySegment directory, int blockIndex, int rowCount) {
+        int flags = directory.get(Layouts.INT, (long) blockIndex * DIRECTORY_ENTRY_SIZE + ENTRY_FLAGS_OFFSET);
+        return new BlockHeader(
+                ENCODINGS[flags & 0xFF],
+                rowCount,
+                flags >>> 8 & 0xFF,
+                flags >>> 16 & 0xFF,
+                readBlockStatistics(directory, blockIndex));
+    }
+
+    static Extent readBlockExtent(MemorySegment directory, int blockIndex) {
+        long offset = (long) blockIndex * DIRECTORY_ENTRY_SIZE + ENTRY_EXTENT_OFFSET;
+        return new Extent(
+                directory.get(Layouts.LONG, offset),
+                directory.get(Layouts.INT, offset + Long.BYTES),
+                directory.get(Layouts.INT, offset + Long.BYTES + Integer.BYTES));
+    }
+}
