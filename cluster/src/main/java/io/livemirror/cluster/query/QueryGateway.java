@@ -1,0 +1,15 @@
+package io.livemirror.cluster.query;
+
+import java.util.List;
+
+/** Runs plans over the cluster, each at one snapshot. Thread-safe. */
+public interface QueryGateway {
+    /** Starts a query without blocking. Every failure, a refused snapshot too, is thrown by the result's methods. */
+    QueryResult startQuery(QueryRequest request);
+
+    /** Returns a snapshot for a REPEATABLE READ transaction. The first query that uses it chooses its timestamp. */
+    TransactionSnapshot createTransactionSnapshot();
+
+    /** Returns the snapshots that are pinned on this node by a lease. Short queries do not take one. */
+    List<PinStatus> listPins();
+}

@@ -1,0 +1,27 @@
+package io.livemirror.cluster.query;
+
+import java.util.List;
+
+/**
+ * The session settings that choose a snapshot.
+ *
+ * @param maxStalenessMicros {@code max_staleness}, or {@link #NO_STALENESS_LIMIT}
+ * @param minTimestampMicros {@code min_snapshot_timestamp}, or {@link #NO_MIN_TIMESTAMP}; the query waits for it until
+ *     it is cancelled. The gateway itself keeps timestamps from decreasing for the same sources.
+ * @param sourceNames {@code snapshot_sources}; empty for all
+ */
+public record SnapshotOptions(
+        long maxStalenessMicros,
+        long stalenessWaitMicros,
+        long minTimestampMicros,
+        List<String> sourceNames,
+        List<String> excludedSourceNames) {
+    public static final long NO_STALENESS_LIMIT = -1;
+    public static final long NO_MIN_TIMESTAMP = Long.MIN_VALUE;
+    public static final SnapshotOptions DEFAULT =
+            new SnapshotOptions(NO_STALENESS_LIMIT, 0, NO_MIN_TIMESTAMP, List.of(), List.of());
+
+    public boolean hasStalenessLimit() {
+        return maxStalenessMicros != NO_STALENESS_LIMIT;
+    }
+}

@@ -1,0 +1,107 @@
+package io.livemirror.core.vector;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * The self-describing form of a batch in query messages and spill files. It is transient and trusted: the carrier
+ * supplies the version and checksum.
+ */
+public final class BatchCodec {
+    private static final int BYTES_FLAG = 1;
+    private static final int NULLS_FLAG = 2;
+
+    private BatchCodec() {}
+
+    /** Returns {@code headerLength} zero bytes, for the caller to fill, followed by the encoded batch. */
+    public static byte[] encodeBatch(Batch batch, int headerLength) {
+        int rowCount = batch.rowCount();
+        ColumnVector[] columns = batch.columns().clone();
+        long length = headerLength + 2L * Integer.BYTES;
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            length += 1L + Integer.BYTES + (columns[columnIndex].nulls() == null ? 0 : rowCount);
+            if (columns[columnIndex] instanceof LongVector) {
+                length += (long) Long.BYTES * rowCount;
+            } else {
+                BytesVector bytes = Vectors.toBytes(columns[columnIndex], rowCount);
+                columns[columnIndex] = bytes;
+                length += (long) Integer.BYTES * rowCount + countDataBytes(bytes, rowCount);
+            }
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(length)).order(ByteOrder.LITTLE_ENDIAN);
+        buffer.position(headerLength).putInt(rowCount).putInt(columns.length);
+        for (ColumnVector column : columns) {
+            writeColumn(column, rowCount, buffer);
+        }
+        return buffer.array();
+    }
+
+    /** Decodes the batch at the position of {@code source}, which does not move. The result shares nothing with it. */
+    public static Batch decodeBatch(ByteBuffer source) {
+        ByteBuffer buffer = source.slice().order(ByteOrder.LITTLE_ENDIAN);
+        int rowCount = buffer.getInt();
+        ColumnVector[] columns = new ColumnVector[buffer.getInt()];
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            columns[columnIndex] = readColumn(buffer, rowCount);
+        }
+        return new Batch(columns, rowCount);
+    }
+
+    private static long countDataBytes(BytesVector bytes, int rowCount) {
+        long byteCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            byteCount += bytes.isNull(row) ? 0 : bytes.lengths()[row];
+        }
+        return byteCount;
+    }
+
+    private static void writeColumn(ColumnVector column, int rowCount, ByteBuffer buffer) {
+        boolean[] nulls = column.nulls();
+        buffer.put((byte) ((column instanceof LongVector ? 0 : BYTES_FLAG) | (nulls == null ? 0 : NULLS_FLAG)));
+        for (int row = 0; nulls != null && row < rowCount; row++) {
+            buffer.put(nulls[row] ? (byte) 1 : (byte) 0);
+        }
+        if (column instanceof LongVector longs) {
+            buffer.putInt(longs.scale());
+            buffer.asLongBuffer().put(longs.values(), 0, rowCount);
+            buffer.position(buffer.position() + Long.BYTES * rowCount);
+            return;
+        }
+        BytesVector bytes = (BytesVector) column;
+        buffer.putInt((int) countDataBytes(bytes, rowCount));
+        for (int row = 0; row < rowCount; row++) {
+            buffer.putInt(bytes.isNull(row) ? 0 : bytes.lengths()[row]);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (!bytes.isNull(row)) {
+                buffer.put(bytes.data(), bytes.starts()[row], bytes.lengths()[row]);
+            }
+        }
+    }
+
+    private static ColumnVector readColumn(ByteBuffer buffer, int rowCount) {
+        int flags = buffer.get();
+        boolean[] nulls = (flags & NULLS_FLAG) == 0 ? null : new boolean[rowCount];
+        for (int row = 0; nulls != null && row < rowCount; row++) {
+            nulls[row] = buffer.get() != 0;
+        }
+        if ((flags & BYTES_FLAG) == 0) {
+            int scale = buffer.getInt();
+            long[] values = new long[rowCount];
+            buffer.asLongBuffer().get(values);
+            buffer.position(buffer.position() + Long.BYTES * rowCount);
+            return new LongVector(values, nulls, scale);
+        }
+        byte[] data = new byte[buffer.getInt()];
+        int[] starts = new int[rowCount];
+        int[] lengths = new int[rowCount];
+        int start = 0;
+        for (int row = 0; row < rowCount; row++) {
+            starts[row] = start;
+            lengths[row] = buffer.getInt();
+            start += lengths[row];
+        }
+        buffer.get(data);
+        return new BytesVector(data, starts, lengths, nulls);
+    }
+}

@@ -1,0 +1,241 @@
+package io.livemirror.core.vector;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends values of one type to a growing vector. A numeric stays a {@link LongVector} while all its values have one
+ * scale, and becomes a {@link BytesVector} otherwise.
+ */
+public final class VectorBuilder {
+    private static final int MIN_CAPACITY = 8;
+    private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
+
+    private final DataType type;
+    private final boolean isNumeric;
+    private boolean isLong;
+    private boolean hasScale;
+    private int scale;
+    private int rowCount;
+    private int capacity;
+    private long[] values = new long[0];
+    private int[] starts = new int[0];
+    private int[] lengths = new int[0];
+    private byte[] data = new byte[0];
+    private int dataLength;
+    private boolean @Nullable [] nulls;
+
+    public VectorBuilder(DataType type) {
+        this(type, 0);
+    }
+
+    public VectorBuilder(DataType type, int expectedRowCount) {
+        this.type = type;
+        isNumeric = type.kind() == TypeKind.NUMERIC;
+        isLong = type.getPhysicalType() == PhysicalType.LONG;
+        scale = isNumeric && isLong ? type.scale() : 0;
+        reserveRows(expectedRowCount);
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public long getRetainedBytes() {
+        return 8L * values.length + 8L * starts.length + data.length + (nulls == null ? 0 : nulls.length);
+    }
+
+    public void appendNull() {
+        reserveRows(1);
+        if (!isLong) {
+            starts[rowCount] = 0;
+            lengths[rowCount] = 0;
+        }
+        getNulls()[rowCount++] = true;
+    }
+
+    /** Appends a fixed-width value. For a numeric, it is unscaled at the declared scale. */
+    public void appendLong(long value) {
+        if (isNumeric) {
+            appendNumeric(value, type.scale());
+            return;
+        }
+        reserveRows(1);
+        values[rowCount++] = value;
+    }
+
+    public void appendNumeric(long unscaledValue, int valueScale) {
+        if (acceptScale(valueScale)) {
+            reserveRows(1);
+            values[rowCount++] = unscaledValue;
+        } else {
+            appendBytes(encodeNumeric(unscaledValue, valueScale));
+        }
+    }
+
+    public void appendString(String value) {
+        appendBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public void appendBytes(byte[] value) {
+        appendBytes(value, 0, value.length);
+    }
+
+    public void appendBytes(byte[] source, int start, int length) {
+        if (isLong) {
+            convertToBytes();
+        }
+        reserveRows(1);
+        if (length > data.length - dataLength) {
+            data = Arrays.copyOf(data, computeCapacity(data.length, (long) dataLength + length));
+        }
+        System.arraycopy(source, start, data, dataLength, length);
+        starts[rowCount] = dataLength;
+        lengths[rowCount++] = length;
+        dataLength += length;
+    }
+
+    public void appendValue(ColumnVector vector, int rowIndex) {
+        if (vector.isNull(rowIndex)) {
+            appendNull();
+            return;
+        }
+        switch (vector) {
+            case LongVector longs when isNumeric -> appendNumeric(longs.values()[rowIndex], longs.scale());
+            case LongVector longs -> appendLong(longs.values()[rowIndex]);
+            case BytesVector bytes -> appendBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
+            case DictionaryVector codes -> {
+                BytesVector entries = codes.dictionary();
+                int code = codes.codes()[rowIndex];
+                appendBytes(entries.data(), entries.starts()[code], entries.lengths()[code]);
+            }
+        }
+    }
+
+    /** Appends the first {@code count} rows of {@code vector}. */
+    public void appendAll(ColumnVector vector, int count) {
+        if (count == 0) {
+            return;
+        }
+        reserveRows(count);
+        if (vector instanceof LongVector longs && canCopyLongs(longs)) {
+            System.arraycopy(longs.values(), 0, values, rowCount, count);
+            boolean[] sourceNulls = longs.nulls();
+            if (sourceNulls != null) {
+                System.arraycopy(sourceNulls, 0, getNulls(), rowCount, count);
+            }
+            rowCount += count;
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+            appendValue(vector, rowIndex);
+        }
+    }
+
+    /** Appends the rows of {@code vector} at {@code count} of {@code rowIndexes}, starting at {@code offset}. */
+    public void appendSelected(ColumnVector vector, int[] rowIndexes, int offset, int count) {
+        reserveRows(count);
+        if (count > 0 && vector instanceof LongVector longs && longs.nulls() == null && canCopyLongs(longs)) {
+            long[] source = longs.values();
+            for (int index = 0; index < count; index++) {
+                values[rowCount + index] = source[rowIndexes[offset + index]];
+            }
+            rowCount += count;
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            appendValue(vector, rowIndexes[offset + index]);
+        }
+    }
+
+    /** Returns the rows appended so far, without copying. They stay valid until {@link #clear}. */
+    public ColumnVector build() {
+        return isLong ? new LongVector(values, nulls, scale) : new BytesVector(data, starts, lengths, nulls);
+    }
+
+    /** Removes all rows and reuses the arrays, which invalidates the vectors built so far. */
+    public void clear() {
+        rowCount = 0;
+        dataLength = 0;
+        hasScale = false;
+        nulls = null;
+    }
+
+    private boolean canCopyLongs(LongVector vector) {
+        // The scale of a vector with nulls may belong to no value, so only a value may set or change ours.
+        return !isNumeric
+                || (vector.nulls() == null ? acceptScale(vector.scale()) : isLong && hasScale && scale == vector.scale());
+    }
+
+    /** Returns whether a numeric of {@code valueScale} can be appended as a long. The first value sets the scale. */
+    private boolean acceptScale(int valueScale) {
+        if (!hasScale && dataLength == 0) {
+            hasScale = true;
+            scale = valueScale;
+            isLong = true;
+            if (values.length < capacity) {
+                values = new long[capacity];
+            }
+        }
+        return isLong && scale == valueScale;
+    }
+
+    private void convertToBytes() {
+        int convertedCount = rowCount;
+        isLong = false;
+        hasScale = true;
+        starts = new int[capacity];
+        lengths = new int[capacity];
+        rowCount = 0;
+        while (rowCount < convertedCount) {
+            if (nulls != null && nulls[rowCount]) {
+                rowCount++;
+            } else {
+                appendBytes(encodeNumeric(values[rowCount], scale));
+            }
+        }
+        values = new long[0];
+    }
+
+    private static byte[] encodeNumeric(long unscaledValue, int valueScale) {
+        throw LivemirrorException.createUnsupported("widening numeric %de-%d".formatted(unscaledValue, valueScale));
+    }
+
+    private boolean[] getNulls() {
+        if (nulls == null) {
+            nulls = new boolean[capacity];
+        }
+        return nulls;
+    }
+
+    private void reserveRows(int count) {
+        if (count <= capacity - rowCount) {
+            return;
+        }
+        capacity = computeCapacity(capacity, (long) rowCount + count);
+        if (isLong) {
+            values = Arrays.copyOf(values, capacity);
+        } else {
+            starts = Arrays.copyOf(starts, capacity);
+            lengths = Arrays.copyOf(lengths, capacity);
+        }
+        if (nulls != null) {
+            nulls = Arrays.copyOf(nulls, capacity);
+        }
+    }
+
+    private static int computeCapacity(int currentLength, long requiredLength) {
+        if (requiredLength > MAX_ARRAY_LENGTH) {
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "vector length=%d exceeds the limit of %d".formatted(requiredLength, MAX_ARRAY_LENGTH));
+        }
+        return Math.clamp(Math.max(2L * currentLength, requiredLength), MIN_CAPACITY, MAX_ARRAY_LENGTH);
+    }
+}

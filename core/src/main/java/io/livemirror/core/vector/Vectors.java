@@ -1,0 +1,41 @@
+package io.livemirror.core.vector;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import java.util.Arrays;
+
+/** Conversions between vector representations, and constant vectors. */
+public final class Vectors {
+    private Vectors() {}
+
+    /** Returns the byte strings of a {@link BytesVector} or a {@link DictionaryVector}. The bytes are shared. */
+    public static BytesVector toBytes(ColumnVector vector, int rowCount) {
+        return vector instanceof DictionaryVector codes ? codes.flatten(rowCount) : (BytesVector) vector;
+    }
+
+    public static ColumnVector createNulls(DataType type, int rowCount) {
+        boolean[] nulls = new boolean[rowCount];
+        Arrays.fill(nulls, true);
+        if (type.getPhysicalType() == PhysicalType.LONG) {
+            return new LongVector(new long[rowCount], nulls, type.scale());
+        }
+        int[] zeros = new int[rowCount];
+        return new BytesVector(new byte[0], zeros, zeros, nulls);
+    }
+
+    /** Returns {@code count} copies of the row at {@code rowIndex}. Byte strings are shared. */
+    public static ColumnVector repeatValue(ColumnVector vector, int rowIndex, int count) {
+        int[] rowIndexes = new int[count];
+        Arrays.fill(rowIndexes, rowIndex);
+        return vector.select(rowIndexes, count);
+    }
+
+    /** Returns the {@code count} consecutive row indexes from {@code firstRowIndex}. */
+    public static int[] createRange(int firstRowIndex, int count) {
+        int[] rowIndexes = new int[count];
+        for (int index = 0; index < count; index++) {
+            rowIndexes[index] = firstRowIndex + index;
+        }
+        return rowIndexes;
+    }
+}

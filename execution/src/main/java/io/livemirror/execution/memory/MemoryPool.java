@@ -1,0 +1,65 @@
+package io.livemirror.execution.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A limit on reserved heap bytes: a node's budget for all queries, or one query's share of it. Thread-safe. */
+public final class MemoryPool {
+    private final @Nullable MemoryPool parent;
+    private final long limitBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
+    private final AtomicLong peakBytes = new AtomicLong();
+
+    public MemoryPool(long limitBytes) {
+        this(null, limitBytes);
+    }
+
+    private MemoryPool(@Nullable MemoryPool parent, long limitBytes) {
+        this.parent = parent;
+        this.limitBytes = limitBytes;
+    }
+
+    /** Returns a pool whose reservations also count against this one. */
+    public MemoryPool createChild(long childLimitBytes) {
+        return new MemoryPool(this, Math.min(childLimitBytes, limitBytes));
+    }
+
+    public MemoryReservation createReservation() {
+        return new MemoryReservation(this);
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
+    public long getReservedBytes() {
+        return reservedBytes.get();
+    }
+
+    public long getPeakBytes() {
+        return peakBytes.get();
+    }
+
+    /** Reserves {@code byteCount} if this pool and its ancestors then stay within {@code limitFraction} of their limits. */
+    boolean tryReserve(long byteCount, double limitFraction) {
+        long reserved = reservedBytes.addAndGet(byteCount);
+        if (reserved > limitBytes * limitFraction || (parent != null && !parent.tryReserve(byteCount, limitFraction))) {
+            reservedBytes.addAndGet(-byteCount);
+            return false;
+        }
+        peakBytes.accumulateAndGet(reserved, Math::max);
+        return true;
+    }
+
+    void release(long byteCount) {
+        reservedBytes.addAndGet(-byteCount);
+        if (parent != null) {
+            parent.release(byteCount);
+        }
+    }
+
+    String describeUsage() {
+        String usage = "reserved_bytes=%d of limit_bytes=%d".formatted(getReservedBytes(), limitBytes);
+        return parent == null ? usage + " on the node" : usage + " for the query, " + parent.describeUsage();
+    }
+}

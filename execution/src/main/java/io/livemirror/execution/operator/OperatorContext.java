@@ -1,0 +1,35 @@
+package io.livemirror.execution.operator;
+
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.SpillFile;
+import java.util.function.Supplier;
+
+/** What a running query offers to one operator. Thread-safe. */
+public interface OperatorContext {
+    /** Returns the context for compiling expressions. Parameters and {@code now()} are already folded to literals. */
+    EvaluationContext getEvaluationContext();
+
+    boolean isAggregateCacheEnabled();
+
+    /** Returns the most threads that one pipeline uses. */
+    int getParallelism();
+
+    /**
+     * Reads every morsel, in ascending order of their start, and returns when all are consumed. The calling thread
+     * takes part, and idle cores join if the work lasts. Each thread gets its own reader and sink.
+     */
+    void runPipeline(MorselSource source, Supplier<BatchSink> sinkFactory);
+
+    /** Lets a query of higher priority run, and throws if this query is cancelled. It is cheap enough for every batch. */
+    void yieldToScheduler();
+
+    /** Returns an empty reservation, which is released at the latest when the operator's output has been consumed. */
+    MemoryReservation createReservation();
+
+    /** Returns an empty file, which is deleted at the latest when the operator's output has been consumed. */
+    SpillFile createSpillFile();
+
+    /** Adds to a figure that EXPLAIN ANALYZE prints for this operator, such as "Row groups pruned". */
+    void addCounter(String name, long amount);
+}

@@ -1,0 +1,168 @@
+package io.livemirror.execution.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.aggregate.AggregateCall;
+import io.livemirror.execution.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator of a physical plan. Expressions and column indexes refer to the input's columns, and in a join to the
+ * left columns followed by the right ones. {@link PlanNodes} derives each node's inputs and output types.
+ *
+ * <p>Rows are unordered, except that {@link Sort}, {@link TopN} and {@link Values} produce an order, which {@link
+ * Filter}, {@link Project}, {@link Limit} and {@link DistinctOn} preserve.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@node")
+public sealed interface PlanNode {
+    /**
+     * Reads a mirrored table. It must be below a {@link Gather}.
+     *
+     * @param columnIds the columns to read, which may include {@link #SOURCE_COLUMN_ID}
+     * @param outputColumnCount how many of the leading {@code columnIds} are output; the rest only serve the filter
+     * @param filter a predicate whose column indexes refer to {@code columnIds}
+     */
+    record TableScan(TableSchema table, List<Integer> columnIds, int outputColumnCount, @Nullable Expression filter)
+            implements PlanNode {
+        /** The hidden text column {@code _source}. */
+        public static final int SOURCE_COLUMN_ID = -1;
+    }
+
+    /** Rows of expressions that refer to no column. A query without FROM has one row of no columns. */
+    record Values(List<DataType> types, List<List<Expression>> rows) implements PlanNode {}
+
+    /** Reads all columns of a relation that the session supplies, such as {@code system.sources}, on the gateway. */
+    record VirtualScan(String qualifiedName, List<DataType> types) implements PlanNode {}
+
+    /**
+     * Calls a set-returning function for each input row, and outputs the row followed by the function's columns.
+     *
+     * @param functionTypes the function's columns, without the bigint column that {@code hasOrdinality} appends
+     */
+    record TableFunction(
+            PlanNode input,
+            Expression.Call call,
+            List<DataType> functionTypes,
+            boolean hasOrdinality)
+            implements PlanNode {}
+
+    record Filter(PlanNode input, Expression predicate) implements PlanNode {}
+
+    record Project(PlanNode input, List<Expression> expressions) implements PlanNode {}
+
+    /**
+     * Outputs the group keys, then each call's result, or its state columns if {@code step} is PARTIAL. The input of
+     * FINAL is the output of PARTIAL with the same calls. Without group keys there is exactly one output row.
+     */
+    record Aggregate(PlanNode input, Step step, List<Expression> groupKeys, List<AggregateCall> calls)
+            implements PlanNode {
+        /** Which part of a two-phase aggregation a node computes. */
+        public enum Step {
+            SINGLE,
+            PARTIAL,
+            FINAL
+        }
+    }
+
+    /**
+     * Repeats each row once per grouping set. It outputs the input columns, then a copy of each of {@code groupColumns}
+     * that is null unless the set contains that column index, then the set's index as an integer.
+     */
+    record ExpandGroupingSets(PlanNode input, List<Integer> groupColumns, List<List<Integer>> groupingSets)
+            implements PlanNode {}
+
+    /**
+     * Builds a hash table of {@code right} and probes it with {@code left}. Both columns of a key have the same type
+     * kind, or are both integer types or both character types. Without keys it is a nested-loop join.
+     *
+     * @param condition a further predicate that a matching pair must satisfy
+     * @param outputColumns the columns to output, as indexes into those that {@code type} defines; null for all
+     * @param isColocated whether rows match only within one source, so that the inputs are run source by source
+     */
+    record Join(
+            PlanNode left,
+            PlanNode right,
+            JoinType type,
+            List<JoinKey> keys,
+            @Nullable Expression condition,
+            @Nullable List<Integer> outputColumns,
+            boolean isColocated)
+            implements PlanNode {}
+
+    /**
+     * Runs {@code subquery} for each input row, with each outer reference of {@code referenceIds} bound to the corresponding one of
+     * {@code referenceColumns}, and joins the row to every row of the result. The type is INNER, LEFT, SEMI, ANTI, MARK
+     * or SINGLE.
+     */
+    record Apply(
+            PlanNode input,
+            PlanNode subquery,
+            JoinType type,
+            List<Integer> referenceColumns,
+            List<Integer> referenceIds)
+            implements PlanNode {}
+
+    /**
+     * Runs an uncorrelated scalar {@code subquery} once, then outputs {@code body} with each of {@code
+     * referenceIds} bound to a column of the result, or to null if it has no row. A second row is an error.
+     */
+    record BindReferences(PlanNode subquery, List<Integer> referenceIds, PlanNode body) implements PlanNode {}
+
+    record Sort(PlanNode input, List<SortKey> keys) implements PlanNode {}
+
+    /**
+     * Outputs the first {@code offset + limit} rows in order; a {@link Limit} above it skips the offset. Both are
+     * bigint expressions that refer to no column. A null limit value means all rows.
+     */
+    record TopN(PlanNode input, List<SortKey> keys, Expression limit, @Nullable Expression offset)
+            implements PlanNode {}
+
+    /**
+     * Skips {@code offset} rows and outputs at most {@code limit}. Both are bigint expressions that refer to no column.
+     *
+     * @param tieColumns for WITH TIES, the sort columns: rows that equal the last row in these are output too
+     */
+    record Limit(PlanNode input, @Nullable Expression limit, @Nullable Expression offset, List<Integer> tieColumns)
+            implements PlanNode {}
+
+    /** Outputs the first row of each run of equal {@code keyColumns}. The input is sorted by them. */
+    record DistinctOn(PlanNode input, List<Integer> keyColumns) implements PlanNode {}
+
+    /** Sorts its input itself, and outputs the input columns followed by one column per call. */
+    record Window(PlanNode input, List<Integer> partitionColumns, List<SortKey> orderKeys, List<WindowCall> calls)
+            implements PlanNode {}
+
+    /** The inputs have the same type kinds. UNION without ALL is an {@link Aggregate} above this node. */
+    record UnionAll(List<PlanNode> inputs) implements PlanNode {}
+
+    /** INTERSECT or EXCEPT. The inputs have the same type kinds. */
+    record SetOperation(PlanNode left, PlanNode right, Kind kind, boolean isAll) implements PlanNode {
+        /** The set operator. */
+        public enum Kind {
+            INTERSECT,
+            EXCEPT
+        }
+    }
+
+    /** Outputs {@code body}, whose {@link CteScan}s of {@code cteId} share one run of {@code definition}. */
+    record With(int cteId, PlanNode definition, PlanNode body) implements PlanNode {}
+
+    /** Outputs {@code initial}, then repeats {@code step}, whose {@link CteScan} reads the previous iteration. */
+    record RecursiveUnion(int cteId, PlanNode initial, PlanNode step, boolean isAll) implements PlanNode {}
+
+    /** Reads the rows of an enclosing {@link With} or {@link RecursiveUnion}. No {@link Gather} is between them. */
+    record CteScan(int cteId, List<DataType> types) implements PlanNode {}
+
+    /**
+     * Runs {@code input} beside the data, once for each of some disjoint groups of the snapshot's sources, and outputs
+     * the union on the gateway. If the snapshot has no source, it runs once over none.
+     *
+     * @param sourceNames restricts the sources, for a predicate on {@code _source}; null for all
+     */
+    record Gather(PlanNode input, @Nullable List<String> sourceNames) implements PlanNode {}
+
+    /** Below a {@link Gather}: runs {@code input} once on the gateway and gives all its rows to every fragment. */
+    record Broadcast(PlanNode input) implements PlanNode {}
+}

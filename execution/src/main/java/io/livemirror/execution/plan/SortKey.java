@@ -1,0 +1,4 @@
+package io.livemirror.execution.plan;
+
+/** One column of a sort order. */
+public record SortKey(int column, boolean isDescending, boolean isNullsFirst) {}
