@@ -1,10 +1,10 @@
 package io.livemirror.core.vector;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +170,9 @@ public final class VectorBuilder {
     private boolean canCopyLongs(LongVector vector) {
         // The scale of a vector with nulls may belong to no value, so only a value may set or change ours.
         return !isNumeric
-                || (vector.nulls() == null ? acceptScale(vector.scale()) : isLong && hasScale && scale == vector.scale());
+                || (vector.nulls() == null
+                        ? acceptScale(vector.scale())
+                        : isLong && hasScale && scale == vector.scale());
     }
 
     /** Returns whether a numeric of {@code valueScale} can be appended as a long. The first value sets the scale. */

@@ -24,8 +24,11 @@ public sealed interface PlanNode {
      * @param outputColumnCount how many of the leading {@code columnIds} are output; the rest only serve the filter
      * @param filter a predicate whose column indexes refer to {@code columnIds}
      */
-    record TableScan(TableSchema table, List<Integer> columnIds, int outputColumnCount, @Nullable Expression filter)
-            implements PlanNode {
+    record TableScan(
+            TableSchema table,
+            List<Integer> columnIds,
+            int outputColumnCount,
+            @Nullable Expression filter) implements PlanNode {
         /** The hidden text column {@code _source}. */
         public static final int SOURCE_COLUMN_ID = -1;
     }
@@ -41,11 +44,7 @@ public sealed interface PlanNode {
      *
      * @param functionTypes the function's columns, without the bigint column that {@code hasOrdinality} appends
      */
-    record TableFunction(
-            PlanNode input,
-            Expression.Call call,
-            List<DataType> functionTypes,
-            boolean hasOrdinality)
+    record TableFunction(PlanNode input, Expression.Call call, List<DataType> functionTypes, boolean hasOrdinality)
             implements PlanNode {}
 
     record Filter(PlanNode input, Expression predicate) implements PlanNode {}
@@ -116,16 +115,22 @@ public sealed interface PlanNode {
      * Outputs the first {@code offset + limit} rows in order; a {@link Limit} above it skips the offset. Both are
      * bigint expressions that refer to no column. A null limit value means all rows.
      */
-    record TopN(PlanNode input, List<SortKey> keys, Expression limit, @Nullable Expression offset)
-            implements PlanNode {}
+    record TopN(
+            PlanNode input,
+            List<SortKey> keys,
+            Expression limit,
+            @Nullable Expression offset) implements PlanNode {}
 
     /**
      * Skips {@code offset} rows and outputs at most {@code limit}. Both are bigint expressions that refer to no column.
      *
      * @param tieColumns for WITH TIES, the sort columns: rows that equal the last row in these are output too
      */
-    record Limit(PlanNode input, @Nullable Expression limit, @Nullable Expression offset, List<Integer> tieColumns)
-            implements PlanNode {}
+    record Limit(
+            PlanNode input,
+            @Nullable Expression limit,
+            @Nullable Expression offset,
+            List<Integer> tieColumns) implements PlanNode {}
 
     /** Outputs the first row of each run of equal {@code keyColumns}. The input is sorted by them. */
     record DistinctOn(PlanNode input, List<Integer> keyColumns) implements PlanNode {}

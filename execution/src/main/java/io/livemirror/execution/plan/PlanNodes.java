@@ -115,7 +115,9 @@ public final class PlanNodes {
             types.add(
                     columnId == TableScan.SOURCE_COLUMN_ID
                             ? DataType.TEXT
-                            : table.columns().get(table.findColumnIndex(columnId)).type());
+                            : table.columns()
+                                    .get(table.findColumnIndex(columnId))
+                                    .type());
         }
         return types;
     }
@@ -145,9 +147,11 @@ public final class PlanNodes {
     }
 
     private static List<DataType> getAggregateTypes(Aggregate aggregate) {
-        List<DataType> types = new ArrayList<>(aggregate.groupKeys().stream().map(Expression::type).toList());
+        List<DataType> types = new ArrayList<>(
+                aggregate.groupKeys().stream().map(Expression::type).toList());
         for (AggregateCall call : aggregate.calls()) {
-            types.addAll(aggregate.step() == Aggregate.Step.PARTIAL ? call.getStateTypes() : List.of(call.resultType()));
+            types.addAll(
+                    aggregate.step() == Aggregate.Step.PARTIAL ? call.getStateTypes() : List.of(call.resultType()));
         }
         return types;
     }
