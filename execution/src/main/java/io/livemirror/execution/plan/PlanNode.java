@@ -3,7 +3,6 @@ package io.livemirror.execution.plan;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
-import io.livemirror.execution.aggregate.AggregateCall;
 import io.livemirror.execution.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +51,10 @@ public sealed interface PlanNode {
     record Project(PlanNode input, List<Expression> expressions) implements PlanNode {}
 
     /**
-     * Outputs the group keys, then each call's result, or its state columns if {@code step} is PARTIAL. The input of
-     * FINAL is the output of PARTIAL with the same calls. Without group keys there is exactly one output row.
+     * Outputs the group columns, then each call's result, or its state columns if {@code step} is PARTIAL. The input of
+     * FINAL is the output of PARTIAL with the same calls. Without group columns there is exactly one output row.
      */
-    record Aggregate(PlanNode input, Step step, List<Expression> groupKeys, List<AggregateCall> calls)
+    record Aggregate(PlanNode input, Step step, List<Integer> groupColumns, List<AggregateCall> calls)
             implements PlanNode {
         /** Which part of a two-phase aggregation a node computes. */
         public enum Step {

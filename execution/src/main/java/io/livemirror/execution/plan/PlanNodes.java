@@ -2,7 +2,6 @@ package io.livemirror.execution.plan;
 
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
-import io.livemirror.execution.aggregate.AggregateCall;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Apply;
@@ -147,11 +146,10 @@ public final class PlanNodes {
     }
 
     private static List<DataType> getAggregateTypes(Aggregate aggregate) {
-        List<DataType> types = new ArrayList<>(
-                aggregate.groupKeys().stream().map(Expression::type).toList());
+        List<DataType> types =
+                new ArrayList<>(selectTypes(getOutputTypes(aggregate.input()), aggregate.groupColumns()));
         for (AggregateCall call : aggregate.calls()) {
-            types.addAll(
-                    aggregate.step() == Aggregate.Step.PARTIAL ? call.getStateTypes() : List.of(call.resultType()));
+            types.addAll(aggregate.step() == Aggregate.Step.PARTIAL ? call.stateTypes() : List.of(call.resultType()));
         }
         return types;
     }

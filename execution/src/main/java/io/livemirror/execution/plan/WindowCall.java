@@ -1,7 +1,6 @@
 package io.livemirror.execution.plan;
 
 import io.livemirror.core.type.DataType;
-import io.livemirror.execution.aggregate.AggregateCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
