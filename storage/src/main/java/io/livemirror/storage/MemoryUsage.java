@@ -1,0 +1,4 @@
+package io.livemirror.storage;
+
+/** The bytes of a node's storage budget, and what uses them. */
+public record MemoryUsage(long limitBytes, long writeBufferBytes, long primaryIndexBytes, long historyBytes) {}

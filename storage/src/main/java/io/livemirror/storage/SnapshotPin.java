@@ -1,0 +1,33 @@
+package io.livemirror.storage;
+
+import io.livemirror.core.vector.Batch;
+import java.util.List;
+
+/**
+ * Keeps one snapshot of all tables of one source readable until it is closed. It does not delay flushes, rewrites or
+ * checkpoints. Its holder enforces any lease. Thread-safe.
+ */
+public interface SnapshotPin extends AutoCloseable {
+    long getTimestamp();
+
+    /** Returns the state at the snapshot. A table that the source has never written is ready and empty. */
+    TableState getTableState(int tableId);
+
+    /** Returns the row groups, files and write buffers alike, that can hold rows of the snapshot, oldest first. */
+    List<RowGroupView> getRowGroups(int tableId);
+
+    /**
+     * Like {@link #getRowGroups}, but omits the row groups that the primary index proves to hold none of {@code keys}.
+     * The caller still filters the rows.
+     *
+     * @param keys the key columns in key order and in their stored representation, without nulls
+     */
+    List<RowGroupView> findRowGroups(int tableId, Batch keys);
+
+    /** Returns the bytes of replaced files and write buffers that this pin keeps. */
+    long getRetainedBytes();
+
+    /** Releases the snapshot. Open {@link RowGroupReader}s stay valid. Idempotent. */
+    @Override
+    void close();
+}

@@ -1,0 +1,94 @@
+package io.livemirror.storage;
+
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.protocol.change.ChangeBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All tables of one source on one serving replica. One replay thread at a time calls every method that is not marked
+ * thread-safe, in log order, and none of them blocks. An exception from one of them is fatal: close the store and
+ * restore it.
+ *
+ * <p>One replica at a time is the <em>uploader</em>: it writes data files, index runs and checkpoints to the object
+ * store, and the others adopt them. The log fences uploaders by term. The uploader need not be the log's leader.
+ */
+public interface SourceStore extends AutoCloseable {
+    /** The watermark and the horizon of a store that has none yet. */
+    long NO_TIMESTAMP = Long.MIN_VALUE;
+
+    /** Creates a table, or replaces its schema with a later version. An earlier or equal version is ignored. */
+    void defineTable(TableSchema schema);
+
+    void dropTable(int tableId);
+
+    /**
+     * Applies saved changes, whose timestamps have been raised: they never decrease and are above the watermark. The
+     * fragments of a transaction are passed only once its commit is saved. Heartbeats in the batch are ignored, and
+     * nothing becomes visible until {@link #advanceWatermark}.
+     */
+    void applyBatch(ChangeBatch batch);
+
+    /**
+     * States that all transactions at or below {@code watermark} have been applied. A lower value than the current one
+     * is ignored. A finished source passes {@link Long#MAX_VALUE}.
+     */
+    void advanceWatermark(long watermark);
+
+    /**
+     * States that new pins need no timestamp below {@code horizon}: the cluster watermark minus a grace period. The
+     * store's horizon never decreases and never passes its watermark. Call it every 10 to 100 ms.
+     */
+    void advanceHorizon(long horizon);
+
+    /**
+     * Makes this replica the uploader for {@code uploadTerm}, or a follower if it is 0, and abandons any checkpoint in
+     * progress. A positive term is used by one store only, is above all earlier ones, and is set only after this store
+     * has received {@link #onCheckpointCommitted} for every checkpoint that an earlier term can still commit.
+     */
+    void setUploadTerm(long uploadTerm);
+
+    /**
+     * Starts a checkpoint of the current state, which must be at a transaction boundary. The listener gets its result.
+     * Returns false, and starts nothing, if this replica is not the uploader or is busy; try again after a later entry.
+     */
+    boolean startCheckpoint();
+
+    /** States that a saved log entry names this checkpoint. Followers adopt its files; the uploader deletes old ones. */
+    void onCheckpointCommitted(String checkpointName);
+
+    /** Applies a logged announcement of {@link StoreListener#onFilesUploaded}. The uploader ignores its own. */
+    void applyAnnouncement(byte[] announcement);
+
+    /**
+     * Installs finished background work and starts more, in a bounded step. Returns whether it should be called again at
+     * once. Call it when the listener asks and at least every 100 ms, also while the store is overloaded.
+     */
+    boolean doWork();
+
+    /** Returns whether replay should pause, until a later {@link #doWork}, because the node's memory budget is used up. */
+    boolean isOverloaded();
+
+    /** Thread-safe. */
+    long getWatermark();
+
+    /** Thread-safe. */
+    long getHorizon();
+
+    /**
+     * Pins the snapshot at {@code timestamp}. Returns null if that is above the watermark or below the horizon, or if
+     * the store is closed. Thread-safe, and does not involve the replay thread.
+     */
+    @Nullable
+    SnapshotPin pinSnapshot(long timestamp);
+
+    /** Returns the number of changes so far that found an unexpected or a missing key. Thread-safe. */
+    long getAnomalyCount();
+
+    /** Thread-safe. */
+    List<TableStatistics> getTableStatistics();
+
+    /** Stops background work. Open pins stay readable until they are closed. */
+    @Override
+    void close();
+}

@@ -1,0 +1,35 @@
+package io.livemirror.storage;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The settings of a node's storage.
+ *
+ * @param spillDirectory holds files that only this process reads; nothing in it is needed after a restart
+ * @param memoryLimitBytes the off-heap budget of write buffers and primary indexes. Deletion history may use an eighth
+ *     as much on the heap before it spills.
+ * @param maxBufferRowCount the rows of a large table's write buffer; a power of two
+ * @param maxFileRowCount the most rows that a merge puts in one row group
+ * @param indexRunRowCount how many recent keys a table keeps in memory before they are written to an index run
+ * @param historyWindow how long deletion timestamps are kept below the horizon, for the aggregate cache
+ */
+public record StorageConfiguration(
+        Path spillDirectory,
+        long memoryLimitBytes,
+        int maxBufferRowCount,
+        int maxFileRowCount,
+        int indexRunRowCount,
+        Duration historyWindow) {
+    public StorageConfiguration {
+        if (Integer.bitCount(maxBufferRowCount) != 1) {
+            throw new IllegalArgumentException(
+                    "maxBufferRowCount=%d is not a power of two".formatted(maxBufferRowCount));
+        }
+    }
+
+    public static StorageConfiguration createDefault(Path spillDirectory, long memoryLimitBytes) {
+        return new StorageConfiguration(
+                spillDirectory, memoryLimitBytes, 1 << 15, 1 << 19, 1 << 17, Duration.ofSeconds(3));
+    }
+}

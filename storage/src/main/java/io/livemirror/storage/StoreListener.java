@@ -1,0 +1,20 @@
+package io.livemirror.storage;
+
+import java.io.IOException;
+
+/** Receives a {@link SourceStore}'s events. Each is delivered inside {@code doWork} unless stated otherwise. */
+public interface StoreListener {
+    /** Asks for a call of {@link SourceStore#doWork}. Called on any thread; must not block. */
+    void onWorkAvailable();
+
+    /**
+     * Asks that {@code announcement}, a few hundred bytes, be logged and passed to {@link SourceStore#applyAnnouncement}
+     * on each serving replica. Delivery is best effort: a lost announcement only delays adoption until a checkpoint.
+     */
+    void onFilesUploaded(long uploadTerm, byte[] announcement);
+
+    /** Reports a durable checkpoint. It may be logged only while {@code uploadTerm} is the latest term in the log. */
+    void onCheckpointWritten(long uploadTerm, String checkpointName);
+
+    void onCheckpointFailed(long uploadTerm, IOException cause);
+}
