@@ -1,0 +1,19 @@
+package io.livemirror.sql.planner;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.relation.RelationLookup;
+import java.util.List;
+
+/** Plans queries. One instance is shared by all sessions of a node. */
+public interface QueryPlanner {
+    /**
+     * Returns a plan that is valid for the catalog that {@code lookup} shows now. A prepared statement is planned again
+     * for each execution.
+     *
+     * @param statementText the text of the statement that contains {@code select}, which identifies it
+     * @param parameterTypes the declared types; the type of a missing or {@link DataType#UNKNOWN} entry is inferred
+     */
+    PlannedQuery planQuery(
+            String statementText, Statement.Select select, List<DataType> parameterTypes, RelationLookup lookup);
+}
