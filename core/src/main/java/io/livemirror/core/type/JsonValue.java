@@ -1,0 +1,95 @@
+package io.livemirror.core.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A parsed jsonb value. {@link #format} gives PostgreSQL's normalized text. */
+public sealed interface JsonValue {
+    /** The order of an object's keys: shorter first, then by UTF-8 bytes. */
+    Comparator<String> KEY_ORDER = (left, right) -> {
+        byte[] leftBytes = left.getBytes(UTF_8);
+        byte[] rightBytes = right.getBytes(UTF_8);
+        return leftBytes.length != rightBytes.length
+                ? leftBytes.length - rightBytes.length
+                : Arrays.compareUnsigned(leftBytes, rightBytes);
+    };
+
+    record JsonNull() implements JsonValue {}
+
+    record JsonBoolean(boolean value) implements JsonValue {}
+
+    record JsonNumber(Numeric value) implements JsonValue {}
+
+    record JsonString(String value) implements JsonValue {}
+
+    record JsonArray(List<JsonValue> elements) implements JsonValue {}
+
+    /** An object. Its members iterate in {@link #KEY_ORDER}. */
+    record JsonObject(Map<String, JsonValue> members) implements JsonValue {
+        public JsonObject {
+            Map<String, JsonValue> sorted = new TreeMap<>(KEY_ORDER);
+            sorted.putAll(members);
+            members = Collections.unmodifiableMap(sorted);
+        }
+    }
+
+    /** Returns {@code text} as a JSON string literal. */
+    static String quoteString(String text) {
+        StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            int escapeIndex = character == '/' ? -1 : JsonParser.ESCAPED_CHARACTERS.indexOf(character);
+            if (escapeIndex >= 0) {
+                quoted.append('\\').append(JsonParser.ESCAPE_LETTERS.charAt(escapeIndex));
+            } else if (character < ' ') {
+                quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
+            } else {
+                quoted.append(character);
+            }
+        }
+        return quoted.append('"').toString();
+    }
+
+    default String format() {
+        StringBuilder text = new StringBuilder();
+        appendValue(text, this);
+        return text.toString();
+    }
+
+    private static void appendValue(StringBuilder text, JsonValue json) {
+        String separator = "";
+        switch (json) {
+            case JsonNull _ -> text.append("null");
+            case JsonBoolean(boolean value) -> text.append(value);
+            case JsonNumber(Numeric value) -> text.append(value);
+            case JsonString(String value) -> text.append(quoteString(value));
+            case JsonArray(List<JsonValue> elements) -> {
+                text.append('[');
+                for (JsonValue element : elements) {
+                    appendValue(text.append(separator), element);
+                    separator = ", ";
+                }
+                text.append(']');
+            }
+            case JsonObject(Map<String, JsonValue> members) -> {
+                text.append('{');
+                for (Map.Entry<String, JsonValue> member : members.entrySet()) {
+                    appendValue(
+                            text.append(separator)
+                                    .append(quoteString(member.getKey()))
+                                    .append(": "),
+                            member.getValue());
+                    separator = ", ";
+                }
+                text.append('}');
+            }
+        }
+    }
+}

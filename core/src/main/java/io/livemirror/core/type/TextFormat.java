@@ -1,0 +1,143 @@
+package io.livemirror.core.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.ColumnVector;
+import java.time.ZoneId;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** PostgreSQL's text input and output of every type. Input enforces the type's modifiers. */
+public final class TextFormat {
+    private static final Pattern UUID = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
+    private static final int MAX_QUOTED_LENGTH = 200;
+
+    private TextFormat() {}
+
+    /** Parses a value of a type whose physical type is LONG. */
+    public static long parseLong(DataType type, String text, ZoneId zone) {
+        TypeKind kind = type.kind();
+        return switch (kind) {
+            case BOOLEAN -> parseBoolean(text) ? 1 : 0;
+            case REAL, DOUBLE -> Double.doubleToLongBits(NumberText.parseFloatingPoint(kind, text));
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+                TypeModifiers.roundTime(type, DateTimeParser.parse(kind, text, zone));
+            case NUMERIC -> {
+                long unscaled = NumberText.parseShortDecimal(text, type.scale());
+                yield ValueValidator.isValidLong(type, unscaled)
+                        ? unscaled
+                        : Values.toLong(parseObject(type, text, zone));
+            }
+            default -> NumberText.parseInteger(type, text);
+        };
+    }
+
+    /** Parses a value of a type whose physical type is BYTES. */
+    public static byte[] parseBytes(DataType type, String text, ZoneId zone) {
+        return Values.toBytes(parseObject(type, text, zone));
+    }
+
+    /** Parses a value of any type to the class that {@link Values} names. */
+    public static Object parseObject(DataType type, String text, ZoneId zone) {
+        TypeKind kind = type.kind();
+        if (kind.getPhysicalType() == PhysicalType.LONG) {
+            return Values.fromLong(kind, parseLong(type, text, zone), 0);
+        }
+        Utf8.checkText(text);
+        Object value = switch (kind) {
+            case NUMERIC -> NumberText.parseNumeric(text);
+            case INTERVAL -> IntervalParser.parse(text);
+            case UUID -> parseUuid(text);
+            case BYTEA -> ByteaText.parse(text);
+            case JSON -> {
+                JsonParser.validate(text);
+                yield text;
+            }
+            case JSONB -> JsonParser.parse(text);
+            case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
+                new ObjectIdentifier(NumberText.parseInteger(DataType.OID, text), text);
+            case ARRAY ->
+                Values.mapElements(
+                        ArrayText.parse(text), element -> parseObject(type.getElementType(), (String) element, zone));
+            default -> text;
+        };
+        return TypeModifiers.applyModifiers(type, value, false);
+    }
+
+    /** Returns the UTF-8 text of a row that is not null. */
+    public static byte[] format(DataType type, ColumnVector vector, int rowIndex, ZoneId zone) {
+        return switch (type.kind()) {
+            case TEXT, VARCHAR, NAME, JSON, JSONB -> Values.copyBytes(vector, rowIndex);
+            default ->
+                formatObject(type, Values.read(type, vector, rowIndex), zone).getBytes(UTF_8);
+        };
+    }
+
+    public static String formatObject(DataType type, Object value, ZoneId zone) {
+        return switch (type.kind()) {
+            case BOOLEAN -> (Boolean) value ? "t" : "f";
+            case REAL, DOUBLE -> NumberText.formatFloatingPoint(type.kind(), (Double) value);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
+            case CHAR -> TypeModifiers.addPadding(type, (String) value);
+            case UUID ->
+                new StringBuilder(HexFormat.of().formatHex((byte[]) value))
+                        .insert(20, '-')
+                        .insert(16, '-')
+                        .insert(12, '-')
+                        .insert(8, '-')
+                        .toString();
+            case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
+            case JSONB -> ((JsonValue) value).format();
+            case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> ((ObjectIdentifier) value).name();
+            case ARRAY ->
+                ArrayText.format(
+                        Values.mapElements(value, element -> formatObject(type.getElementType(), element, zone)));
+            default -> value.toString();
+        };
+    }
+
+    private static boolean parseBoolean(String text) {
+        return switch (trimWhitespace(text).toLowerCase(Locale.ROOT)) {
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+            default -> throw createInvalidSyntax(TypeKind.BOOLEAN, text);
+        };
+    }
+
+    private static byte[] parseUuid(String text) {
+        String digits = text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+        if (!UUID.matcher(digits).matches()) {
+            throw createInvalidSyntax(TypeKind.UUID, text);
+        }
+        return HexFormat.of().parseHex(digits.replace("-", ""));
+    }
+
+    static boolean isWhitespace(int character) {
+        return character == ' ' || (character >= '\t' && character <= '\r');
+    }
+
+    /** Removes the ASCII whitespace that input functions ignore at both ends. */
+    public static String trimWhitespace(String text) {
+        int start = 0;
+        int end = text.length();
+        while (start < end && isWhitespace(text.charAt(start))) {
+            start++;
+        }
+        while (end > start && isWhitespace(text.charAt(end - 1))) {
+            end--;
+        }
+        return text.substring(start, end);
+    }
+
+    static LivemirrorException createInvalidSyntax(TypeKind kind, String text) {
+        boolean isTemporal = kind.getCategory() == 'D' || kind == TypeKind.INTERVAL;
+        String typeName = kind == TypeKind.ARRAY ? "array" : kind.getSqlName().replace(" without time zone", "");
+        String quoted = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
+        return new LivemirrorException(
+                isTemporal ? SqlState.INVALID_DATETIME_FORMAT : SqlState.INVALID_TEXT_REPRESENTATION,
+                "invalid input syntax for type " + typeName + ": \"" + quoted + "\"");
+    }
+}

@@ -1,0 +1,210 @@
+package io.livemirror.core.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL order and equality of every type, as keys. Long keys compare as signed integers and byte keys as unsigned
+ * strings; two keys are equal exactly if the values are. Keys of different types, or modifiers, are not comparable.
+ */
+public final class ValueOrder {
+    private ValueOrder() {}
+
+    /** Returns whether each stored value of {@code type} is its own key. */
+    public static boolean isIdentity(DataType type) {
+        return switch (type.kind()) {
+            case REAL, DOUBLE, INTERVAL, JSONB, ARRAY, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> false;
+            case NUMERIC -> type.getPhysicalType() == PhysicalType.LONG;
+            case CHAR -> type.precision() != DataType.UNSPECIFIED;
+            default -> true;
+        };
+    }
+
+    /** Returns whether PostgreSQL can sort and group the type. */
+    public static boolean isComparable(DataType type) {
+        return type.kind() != TypeKind.JSON && type.elementKind() != TypeKind.JSON;
+    }
+
+    public static long toKeyLong(DataType type, long value) {
+        return type.kind().isFloatingPoint() ? toDoubleKey(value) : value;
+    }
+
+    /** Adding 0.0 turns -0.0 into 0.0, and doubleToLongBits gives every NaN the bits above infinity. */
+    public static long toDoubleKey(long bits) {
+        long canonical = Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
+        return canonical ^ ((canonical >> 63) >>> 1);
+    }
+
+    public static byte[] toKeyBytes(DataType type, byte[] data, int start, int length) {
+        return isIdentity(type) && type.kind() != TypeKind.NUMERIC
+                ? Arrays.copyOfRange(data, start, start + length)
+                : toKeyBytes(type, Values.fromBytes(type, data, start, length));
+    }
+
+    /** Returns the byte key of a boxed value of any type. */
+    public static byte[] toKeyBytes(DataType type, Object value) {
+        return switch (value) {
+            case String text -> Values.toBytes(type.kind() == TypeKind.CHAR ? TypeModifiers.removePadding(text) : text);
+            case byte[] bytes -> bytes;
+            case Numeric numeric -> encodeNumeric(numeric);
+            case Interval interval ->
+                ByteBuffer.allocate(Interval.BYTES)
+                        .putLong(interval.getSpanDays() ^ Long.MIN_VALUE)
+                        .putLong(interval.getSpanMicrosOfDay())
+                        .array();
+            case JsonValue json -> encodeJson(json);
+            case ObjectIdentifier identifier -> Values.toBytes(identifier.oid());
+            case List<?> elements -> encodeArray(type.getElementType(), elements);
+            default -> Values.toBytes(toKeyLong(type, Values.toLong(value)) ^ Long.MIN_VALUE);
+        };
+    }
+
+    /** Returns the key of each row: longs if the physical type of {@code type} is LONG, and byte strings otherwise. */
+    public static ColumnVector toKeyVector(DataType type, ColumnVector vector, int rowCount) {
+        if (type.kind().isFloatingPoint()) {
+            long[] values = ((LongVector) vector).values();
+            long[] keys = new long[rowCount];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                keys[rowIndex] = toDoubleKey(values[rowIndex]);
+            }
+            return new LongVector(keys, vector.nulls());
+        }
+        boolean isIdentity = isIdentity(type);
+        if (isIdentity
+                && (type.kind() != TypeKind.NUMERIC
+                        || (vector instanceof LongVector longs && longs.scale() == type.scale()))) {
+            return vector;
+        }
+        @Nullable Object[] keys = new Object[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            Object value = Values.readNullable(type, vector, rowIndex);
+            keys[rowIndex] = value == null || isIdentity ? value : toKeyBytes(type, value);
+        }
+        return isIdentity
+                ? Values.createVector(type, keys, rowCount)
+                : Values.createBytesVector(keys, rowCount, vector.nulls());
+    }
+
+    /** Compares two rows that are not null. */
+    public static int compare(DataType type, ColumnVector left, int leftIndex, ColumnVector right, int rightIndex) {
+        if (left instanceof LongVector leftLongs
+                && right instanceof LongVector rightLongs
+                && leftLongs.scale() == rightLongs.scale()) {
+            return Long.compare(
+                    toKeyLong(type, leftLongs.values()[leftIndex]),
+                    toKeyLong(type, rightLongs.values()[rightIndex]));
+        }
+        if (type.kind() == TypeKind.NUMERIC || !isIdentity(type)) {
+            return compareObjects(type, Values.read(type, left, leftIndex), Values.read(type, right, rightIndex));
+        }
+        return Values.readSlice(
+                left,
+                leftIndex,
+                (leftData, leftStart, leftLength) -> Values.readSlice(
+                        right,
+                        rightIndex,
+                        (rightData, rightStart, rightLength) -> Arrays.compareUnsigned(
+                                leftData,
+                                leftStart,
+                                leftStart + leftLength,
+                                rightData,
+                                rightStart,
+                                rightStart + rightLength)));
+    }
+
+    public static int compareObjects(DataType type, Object left, Object right) {
+        return switch (left) {
+            case Long integer -> integer.compareTo((Long) right);
+            case Numeric numeric -> numeric.compareTo((Numeric) right);
+            case Interval interval -> interval.compareTo((Interval) right);
+            default -> Arrays.compareUnsigned(toKeyBytes(type, left), toKeyBytes(type, right));
+        };
+    }
+
+    /** A rank, then the exponent, the digits and a terminator, all inverted for a negative value. */
+    private static byte[] encodeNumeric(Numeric numeric) {
+        byte rank = (byte) (numeric.isNaN() ? 5 : 2 + numeric.getSign() * (numeric.isFinite() ? 1 : 2));
+        if (!numeric.isFinite() || numeric.isZero()) {
+            return new byte[] {rank};
+        }
+        BigDecimal value = numeric.toBigDecimal();
+        String digits = numeric.fitsLong()
+                ? Long.toString(Math.abs(numeric.toUnscaled()))
+                : value.unscaledValue().abs().toString();
+        int digitCount = digits.length();
+        while (digits.charAt(digitCount - 1) == '0') {
+            digitCount--;
+        }
+        byte[] key = ByteBuffer.allocate(2 + Integer.BYTES + digitCount)
+                .put(rank)
+                .putInt((digits.length() - value.scale()) ^ Integer.MIN_VALUE)
+                .put(digits.getBytes(UTF_8), 0, digitCount)
+                .array();
+        for (int index = 1; numeric.getSign() < 0 && index < key.length; index++) {
+            key[index] = (byte) ~key[index];
+        }
+        return key;
+    }
+
+    /** Elements are escaped and terminated, so a shorter element or array sorts first. Null elements sort last. */
+    private static byte[] encodeArray(DataType elementType, List<?> elements) {
+        ByteArrayOutputStream key = new ByteArrayOutputStream();
+        for (Object element : elements) {
+            key.write(element == null ? 2 : 1);
+            if (element != null) {
+                for (byte value : toKeyBytes(elementType, element)) {
+                    key.write(value);
+                    if (value == 0) {
+                        key.write(0xFF);
+                    }
+                }
+                key.write(0);
+                key.write(0);
+            }
+        }
+        return key.toByteArray();
+    }
+
+    private static byte[] encodeJson(JsonValue json) {
+        ByteArrayOutputStream key = new ByteArrayOutputStream();
+        // PostgreSQL sorts an empty top-level array before every other value.
+        if (!(json instanceof JsonValue.JsonArray array && array.elements().isEmpty())) {
+            appendJson(key, json);
+        }
+        return key.toByteArray();
+    }
+
+    private static void appendJson(ByteArrayOutputStream key, JsonValue json) {
+        switch (json) {
+            case JsonValue.JsonNull _ -> key.write(0);
+            case JsonValue.JsonString(String value) -> key.writeBytes(("\1" + value + "\0").getBytes(UTF_8));
+            case JsonValue.JsonNumber(Numeric value) -> {
+                key.write(2);
+                key.writeBytes(encodeNumeric(value));
+            }
+            case JsonValue.JsonBoolean(boolean value) -> key.write(value ? 4 : 3);
+            case JsonValue.JsonArray(List<JsonValue> elements) -> {
+                key.write(5);
+                key.writeBytes(Values.toBytes(elements.size()));
+                elements.forEach(element -> appendJson(key, element));
+            }
+            case JsonValue.JsonObject(Map<String, JsonValue> members) -> {
+                key.write(6);
+                key.writeBytes(Values.toBytes(members.size()));
+                members.forEach((name, value) -> {
+                    appendJson(key, new JsonValue.JsonString(name));
+                    appendJson(key, value);
+                });
+            }
+        }
+    }
+}
