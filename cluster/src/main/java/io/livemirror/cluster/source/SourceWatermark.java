@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * The applied watermarks of one source's serving replicas.
  *
- * @param watermarkMicros the highest among {@code replicas}, or {@link #NO_WATERMARK}
+ * @param watermarkMicros the highest among {@code replicas}, or the last known if there are none, or {@link
+ *     #NO_WATERMARK}
  * @param finished whether a replica has applied FINISH; that replica can then be pinned at any later timestamp and
  *     reports {@link #FINISHED_WATERMARK}
  * @param replicas the serving replicas that are reachable, highest watermark first; empty if none is

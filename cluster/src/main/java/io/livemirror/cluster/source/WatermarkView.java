@@ -9,6 +9,12 @@ public interface WatermarkView {
     SourceWatermark findSource(int sourceId);
 
     /**
+     * Returns the highest horizon that this node knows. Replicas may refuse to pin an older timestamp, so a source whose
+     * watermark is below it has not joined the snapshot yet.
+     */
+    long getHorizonMicros();
+
+    /**
      * Returns an upper bound, at the time of this call, on the lag of a snapshot at {@code snapshotMicros} over
      * {@code sourceIds}. It is 0 if they are all finished. It is at least the most advanced source clock minus the
      * snapshot, the monotonic age of the oldest saved entry that the snapshot excludes, and the monotonic age of each

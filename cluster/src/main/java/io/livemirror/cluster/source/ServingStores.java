@@ -1,0 +1,15 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.storage.SourceStore;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The stores of this node's serving replicas that have caught up since it started. Thread-safe. */
+public interface ServingStores {
+    /** Returns null if this node does not serve {@code sourceId} now. A returned store may close at any time. */
+    @Nullable
+    SourceStore findStore(int sourceId);
+
+    /** Returns the stores by source id. */
+    SortedMap<Integer, SourceStore> getStores();
+}

@@ -1,0 +1,98 @@
+package io.livemirror.log.loop;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that runs submitted tasks in batches, each followed by one cycle of a state machine.
+ *
+ * <p>Cycles start at most once per {@code minimumCycleNanos}. Between two busy cycles the thread sleeps on a timer and
+ * submitters do not wake it, so the number of wake-ups, network messages and disk writes is bounded at any load. An
+ * idle loop sleeps until a task arrives or the state machine's deadline passes.
+ */
+public final class EventLoop implements Executor, AutoCloseable {
+    private static final int MAX_TASKS_PER_CYCLE = 20_000;
+
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean idle = new AtomicBoolean();
+    private final String threadName;
+    private final long minimumCycleNanos;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private volatile @Nullable Thread thread;
+    private volatile boolean closed;
+
+    /** Creates a loop that stops and calls {@code fatalErrorHandler} if a task or a cycle throws. */
+    public EventLoop(String threadName, long minimumCycleNanos, Consumer<Throwable> fatalErrorHandler) {
+        this.threadName = threadName;
+        this.minimumCycleNanos = minimumCycleNanos;
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    /** Starts the thread. {@code cycle} returns the nanoseconds until it must run again without a task. */
+    public void start(LongSupplier cycle) {
+        Thread created = Thread.ofPlatform().name(threadName).daemon().unstarted(() -> runCycles(cycle));
+        thread = created;
+        created.start();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (closed) {
+            return;
+        }
+        tasks.add(task);
+        if (idle.get() && idle.compareAndSet(true, false)) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        Thread running = thread;
+        if (running != null && !running.equals(Thread.currentThread())) {
+            LockSupport.unpark(running);
+            try {
+                running.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void runCycles(LongSupplier cycle) {
+        try {
+            while (!closed) {
+                long startNanos = System.nanoTime();
+                runTasks();
+                long delayNanos = cycle.getAsLong();
+                long endNanos = System.nanoTime();
+                LockSupport.parkNanos(startNanos + minimumCycleNanos - endNanos);
+                idle.set(true);
+                if (tasks.isEmpty() && !closed) {
+                    LockSupport.parkNanos(endNanos + delayNanos - System.nanoTime());
+                }
+                idle.set(false);
+            }
+        } catch (RuntimeException | Error e) {
+            closed = true;
+            fatalErrorHandler.accept(e);
+        }
+    }
+
+    private void runTasks() {
+        for (int taskCount = 0; taskCount < MAX_TASKS_PER_CYCLE; taskCount++) {
+            Runnable task = tasks.poll();
+            if (task == null) {
+                return;
+            }
+            task.run();
+        }
+    }
+}

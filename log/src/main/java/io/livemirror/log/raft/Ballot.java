@@ -1,0 +1,58 @@
+package io.livemirror.log.raft;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The votes of one election round.
+ *
+ * <p>A restarted member cannot know whether its disk is old, so a majority counts only if all its members are
+ * confirmed. Otherwise every voter must agree: any committed entry is on two of them, so one old disk cannot hide it.
+ */
+final class Ballot {
+    final long electionId;
+    final boolean preVote;
+
+    private final List<Integer> voterIds;
+    private final Set<Integer> unanimityIds;
+    private final Set<Integer> grantedIds = new HashSet<>();
+    private int confirmedCount;
+    private int blankCount;
+    private boolean refused;
+
+    /**
+     * Starts a round.
+     *
+     * @param memberIds the target members. A sole unconfirmed voter needs them too, as its old disk may predate them.
+     */
+    Ballot(long electionId, boolean preVote, List<Integer> voterIds, List<Integer> memberIds) {
+        this.electionId = electionId;
+        this.preVote = preVote;
+        this.voterIds = voterIds;
+        unanimityIds = new HashSet<>(voterIds);
+        if (voterIds.size() == 1) {
+            unanimityIds.addAll(memberIds);
+        }
+    }
+
+    void addVote(int nodeId, boolean granted, boolean confirmed, boolean blank) {
+        refused |= !granted;
+        if (granted && grantedIds.add(nodeId) && voterIds.contains(nodeId)) {
+            confirmedCount += confirmed ? 1 : 0;
+            blankCount += blank ? 1 : 0;
+        }
+    }
+
+    boolean isRefused() {
+        return refused;
+    }
+
+    /** Returns whether the candidate, whose log is empty unless {@code hasEntries}, has won. */
+    boolean isWon(boolean hasEntries) {
+        int majority = voterIds.size() / 2 + 1;
+        // A majority of empty disks may have been the only holders of committed entries.
+        return confirmedCount >= majority
+                || (grantedIds.containsAll(unanimityIds) && (!hasEntries || blankCount < majority));
+    }
+}

@@ -1,0 +1,167 @@
+package io.livemirror.log.raft;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A member's election timer, its campaigns with PreVote, and its votes. */
+final class Elections {
+    private final RaftGroup group;
+    private final ReplicatedLog node;
+    private final GroupLog log;
+    private final long timeoutNanos;
+    private @Nullable Ballot ballot;
+    private long deadlineNanos;
+    private long leaderContactNanos;
+    private boolean yieldedToCandidate;
+    private @Nullable CompletableFuture<Boolean> forcedElection;
+
+    Elections(RaftGroup group, ReplicatedLog node, GroupLog log) {
+        this.group = group;
+        this.node = node;
+        this.log = log;
+        timeoutNanos = node.getOptions().electionTimeoutNanos();
+    }
+
+    void onLeaderContact() {
+        ballot = null;
+        yieldedToCandidate = false;
+        leaderContactNanos = node.getNowNanos();
+        setDeadline(timeoutNanos + computeStaggerNanos());
+        completeForcedElection(false);
+    }
+
+    /** Campaigns without waiting for the election timeout, because the leader is known to be gone. */
+    void scheduleCampaign() {
+        setDeadline(computeStaggerNanos());
+    }
+
+    void onTermChanged() {
+        ballot = null;
+    }
+
+    void checkDeadline() {
+        if (node.getNowNanos() - deadlineNanos < 0) {
+            node.requestDeadline(deadlineNanos);
+            return;
+        }
+        group.forgetLeader();
+        if (forcedElection != null) {
+            boolean unopposed = ballot != null && !ballot.isRefused();
+            completeForcedElection(unopposed);
+            if (unopposed) {
+                ballot = null;
+                log.setTerm(log.getTerm() + 1, true);
+                group.becomeLeader(List.of(node.getNodeId()));
+                return;
+            }
+        }
+        startRound(true);
+    }
+
+    /** See {@link RaftGroup#forceLeadership}. */
+    void forceElection(CompletableFuture<Boolean> result) {
+        completeForcedElection(false);
+        forcedElection = result;
+        startRound(true);
+        setDeadline(3 * timeoutNanos);
+    }
+
+    void startRound(boolean preVote) {
+        setDeadline(
+                (preVote ? timeoutNanos / 6 : timeoutNanos) + node.getRandom().nextLong(timeoutNanos / 6));
+        if (!group.isMember() || node.isDiskStalled()) {
+            return;
+        }
+        // Responses to an earlier PreVote request stay valid while the term is the same, however slow the network is.
+        Ballot round = preVote && ballot != null && ballot.preVote && forcedElection == null
+                ? ballot
+                : new Ballot(
+                        node.getRandom().nextLong(),
+                        preVote,
+                        log.getVoterIds(),
+                        group.getTarget().memberIds());
+        ballot = round;
+        round.addVote(node.getNodeId(), true, group.isConfirmed(), log.isBlank());
+        if (!preVote) {
+            group.forgetLeader();
+            log.setTerm(log.getTerm() + 1, true);
+        }
+        Message request = new Message.VoteRequest(
+                group.getGroupId(), log.getTerm(), round.electionId, preVote, log.getLastIndex(), log.getLastTerm());
+        group.listPeerIds().forEach(peerId -> group.send(peerId, request));
+        checkResult(round);
+    }
+
+    /** Answers a request, and enters the term of one that is not a PreVote. */
+    void onVoteRequest(int senderId, Message.VoteRequest request) {
+        boolean granted = request.lastTerm() > log.getLastTerm()
+                || (request.lastTerm() == log.getLastTerm() && request.lastIndex() >= log.getLastIndex());
+        boolean blank = log.isBlank();
+        if (request.preVote()) {
+            granted &= request.term() >= log.getTerm() && !hasLiveLeader();
+            if (granted && !yieldedToCandidate && forcedElection == null) {
+                // Only once, or a candidate that cannot hear responses would stop everyone else from campaigning.
+                yieldedToCandidate = true;
+                setDeadline(timeoutNanos / 4 + computeStaggerNanos());
+            }
+        } else {
+            // A repeated request is refused too: its sender may have led this term before it lost its disk.
+            granted &= request.term() > log.getTerm();
+            if (request.term() > log.getTerm()) {
+                group.enterTerm(request.term(), granted);
+            }
+            if (granted) {
+                setDeadline(timeoutNanos + computeStaggerNanos());
+            }
+        }
+        group.send(
+                senderId,
+                new Message.VoteResult(
+                        group.getGroupId(), log.getTerm(), request.electionId(), granted, group.isConfirmed(), blank));
+    }
+
+    void onVoteResult(int senderId, Message.VoteResult result) {
+        if (ballot != null && ballot.electionId == result.electionId()) {
+            ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+            checkResult(ballot);
+        }
+    }
+
+    private void checkResult(Ballot round) {
+        if (!log.getVoterIds().contains(node.getNodeId()) || !round.isWon(log.getLastIndex() > 0)) {
+            return;
+        }
+        if (round.preVote) {
+            startRound(false);
+        } else {
+            ballot = null;
+            completeForcedElection(true);
+            group.becomeLeader(log.getVoterIds());
+        }
+    }
+
+    private boolean hasLiveLeader() {
+        return group.isLeader()
+                || (group.getLeaderId() != 0 && node.getNowNanos() - leaderContactNanos < timeoutNanos * 3 / 4);
+    }
+
+    /** Lets preferred leaders campaign first, which also avoids split votes. */
+    private long computeStaggerNanos() {
+        List<Integer> servingIds = group.getTarget().servingIds();
+        int rank = servingIds.contains(node.getNodeId()) ? servingIds.indexOf(node.getNodeId()) : servingIds.size();
+        return (rank + (node.isStopping() ? 4 : 0)) * timeoutNanos / 20;
+    }
+
+    private void setDeadline(long delayNanos) {
+        deadlineNanos = node.getNowNanos() + delayNanos;
+        node.requestDeadline(deadlineNanos);
+    }
+
+    private void completeForcedElection(boolean won) {
+        if (forcedElection != null) {
+            forcedElection.complete(won);
+            forcedElection = null;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.log.wal.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads a group's entries with their bodies for one consumer, from the cache or else from disk without blocking. */
+public final class EntryReader {
+    private final RaftGroup group;
+    private final WriteAheadLog wal;
+    private final int maximumBytes;
+    private boolean reading;
+    private long loadedIndex;
+    private List<LogEntry> loadedEntries = List.of();
+
+    EntryReader(RaftGroup group, WriteAheadLog wal, int maximumBytes) {
+        this.group = group;
+        this.wal = wal;
+        this.maximumBytes = maximumBytes;
+    }
+
+    /**
+     * Returns a prefix of the entries from {@code firstIndex} to {@code lastIndex}. An empty result means that a disk
+     * read is in progress; the group is processed again when it completes.
+     */
+    public List<LogEntry> read(long firstIndex, long lastIndex) {
+        GroupLog log = group.getLog();
+        List<LogEntry> loaded = loadedEntries;
+        loadedEntries = List.of();
+        if (!loaded.isEmpty()
+                && loadedIndex == firstIndex
+                && log.contains(firstIndex + loaded.size() - 1, loaded.getLast().term())) {
+            return loaded.subList(0, (int) Math.min(loaded.size(), lastIndex - firstIndex + 1));
+        }
+        EntryTable table = log.getEntries();
+        boolean cached = table.isCached(firstIndex);
+        if (!cached && reading) {
+            return List.of();
+        }
+        List<LogEntry> entries = new ArrayList<>();
+        for (long index = firstIndex;
+                index <= lastIndex
+                        && (!cached || table.isCached(index))
+                        && log.countBytes(firstIndex - 1, index - 1) < maximumBytes;
+                index++) {
+            entries.add(table.getEntry(index));
+        }
+        if (cached) {
+            return entries;
+        }
+        loadBodies(firstIndex, entries);
+        return List.of();
+    }
+
+    private void loadBodies(long firstIndex, List<LogEntry> entries) {
+        EntryTable table = group.getLog().getEntries();
+        long[] positions = new long[entries.size()];
+        int[] lengths = new int[entries.size()];
+        for (int offset = 0; offset < positions.length; offset++) {
+            long index = firstIndex + offset;
+            positions[offset] = table.getPosition(index);
+            lengths[offset] = table.isCached(index) ? 0 : table.getBodyBytes(index);
+        }
+        reading = true;
+        wal.readBodies(positions, lengths, bodies -> {
+            reading = false;
+            group.markChanged();
+            for (int offset = 0; offset < bodies.length; offset++) {
+                byte[] body = bodies[offset];
+                if (body == null) {
+                    checkReleased(firstIndex + offset, positions[offset]);
+                    return;
+                }
+                if (body.length > 0) {
+                    entries.set(offset, entries.get(offset).withBody(body));
+                }
+            }
+            loadedIndex = firstIndex;
+            loadedEntries = entries;
+        });
+    }
+
+    /** Stops the node if an unreadable body is still live. The next start discards it and catches up from a peer. */
+    private void checkReleased(long index, long position) {
+        GroupLog log = group.getLog();
+        if (!group.isDropped()
+                && index > log.getSnapshot().index()
+                && index <= log.getLastIndex()
+                && log.getEntries().getPosition(index) == position) {
+            throw new LivemirrorException(
+                    SqlState.DATA_CORRUPTED,
+                    "the write-ahead log has an unreadable entry: groupId=%d, index=%d"
+                            .formatted(group.getGroupId(), index));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.LogEntry;
+
+/** Stores the entries of one leader during one term, and acknowledges them as they become durable. */
+final class Following {
+    final int leaderId;
+    final long term;
+
+    private final RaftGroup group;
+    private final GroupLog log;
+    private long sequence;
+    private boolean resultDue;
+    private long verifiedIndex;
+    private long acknowledgedIndex;
+    private int acknowledgedFlags;
+
+    Following(RaftGroup group, GroupLog log, int leaderId) {
+        this.group = group;
+        this.log = log;
+        this.leaderId = leaderId;
+        term = log.getTerm();
+    }
+
+    /** Returns whether the log now matches the leader's up to the end of {@code append}. */
+    boolean onAppend(Message.Append append) {
+        sequence = Math.max(sequence, append.sequence());
+        // The entries of the snapshot are committed, so they equal the leader's.
+        if (append.previousIndex() >= log.getSnapshot().index()
+                && !log.contains(append.previousIndex(), append.previousTerm())) {
+            Snapshot snapshot = append.snapshot();
+            if (snapshot == null) {
+                long index = log.findLastPossibleMatch(append.previousIndex(), append.previousTerm());
+                sendResult(append.sequence(), false, index, log.getEntryTerm(index));
+                return false;
+            }
+            checkUncommitted(snapshot.index());
+            log.install(snapshot);
+        }
+        long index = append.previousIndex();
+        for (LogEntry entry : append.entries()) {
+            index++;
+            if (index > log.getSnapshot().index() && !log.contains(index, entry.term())) {
+                if (index <= log.getLastIndex()) {
+                    checkUncommitted(index);
+                    log.removeFrom(index);
+                }
+                log.append(entry);
+            }
+        }
+        verifiedIndex = Math.max(verifiedIndex, index);
+        // New entries are acknowledged when they are durable, and a message that only advances the commit index never.
+        resultDue |= append.entries().isEmpty() && append.commitIndex() <= group.getCommitIndex();
+        return true;
+    }
+
+    long getVerifiedIndex() {
+        return verifiedIndex;
+    }
+
+    /** Makes the next call of {@link #acknowledge} respond to the latest append, even while the disk is slow. */
+    void requestResult() {
+        resultDue = true;
+    }
+
+    void acknowledge() {
+        long index = Math.min(verifiedIndex, log.getDurableIndex());
+        int flags = group.computeFlags();
+        if (resultDue || index > acknowledgedIndex || flags != acknowledgedFlags) {
+            sendResult(sequence, true, index, 0);
+            resultDue = false;
+            acknowledgedIndex = index;
+            acknowledgedFlags = flags;
+        }
+    }
+
+    private void sendResult(long resultSequence, boolean accepted, long index, long indexTerm) {
+        group.send(
+                leaderId,
+                new Message.AppendResult(
+                        group.getGroupId(),
+                        term,
+                        resultSequence,
+                        group.getIncarnation(),
+                        accepted,
+                        index,
+                        indexTerm,
+                        group.computeFlags()));
+    }
+
+    private void checkUncommitted(long index) {
+        if (index <= group.getCommitIndex()) {
+            throw new IllegalStateException("leaderId=%d replaces index=%d at or below commitIndex=%d of groupId=%d"
+                    .formatted(leaderId, index, group.getCommitIndex(), group.getGroupId()));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.Fields;
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.log.wal.RecoveredGroup;
+import io.livemirror.log.wal.WalRecord;
+import io.livemirror.log.wal.WriteAheadLog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's durable state: its term, a snapshot and the entries after it. Changes are visible at once and are
+ * queued in the write-ahead log. There is no record of a vote, because a member votes only as it enters a term.
+ */
+public final class GroupLog {
+    private final int groupId;
+    private final WriteAheadLog wal;
+    private long term;
+    private boolean blank = true;
+    private Snapshot snapshot;
+    private EntryTable entries;
+    private List<Integer> voterIds;
+    private long membershipIndex;
+    private long durableIndex;
+    private long evictedIndex;
+    private long promiseRecordNumber;
+
+    /** Negative, and never repeated: it stands in for the position of an entry until that write of it is durable. */
+    private long lastWriteId;
+
+    GroupLog(int groupId, WriteAheadLog wal, List<Integer> initialVoterIds) {
+        this.groupId = groupId;
+        this.wal = wal;
+        RecoveredGroup recovered = wal.takeRecoveredGroup(groupId);
+        if (recovered == null) {
+            snapshot = Snapshot.createEmpty(initialVoterIds);
+        } else {
+            ByteBuffer state = ByteBuffer.wrap(recovered.getState());
+            term = state.getLong();
+            blank = Fields.getBoolean(state);
+            snapshot = Snapshot.decode(state);
+        }
+        entries = new EntryTable(snapshot.index() + 1);
+        if (recovered != null) {
+            for (RecoveredGroup.StoredEntry stored : recovered.getEntriesFrom(snapshot.index() + 1)) {
+                entries.add(stored.entry(), stored.bodyBytes(), stored.position());
+            }
+        }
+        durableIndex = getLastIndex();
+        evictedIndex = durableIndex;
+        voterIds = snapshot.voterIds();
+        refreshMembership();
+    }
+
+    public Snapshot getSnapshot() {
+        return snapshot;
+    }
+
+    public long getLastIndex() {
+        return entries.getLastIndex();
+    }
+
+    /** Returns the application's header of the entry at {@code index}, or null for a membership entry. */
+    public byte @Nullable [] findHeader(long index) {
+        return entries.isMembership(index) ? null : entries.getHeader(index);
+    }
+
+    /** Returns the size of the entries after {@code startIndex}, up to {@code endIndex}, that the log still has. */
+    public long countBytes(long startIndex, long endIndex) {
+        return entries.getEndOffset(endIndex) - entries.getEndOffset(startIndex);
+    }
+
+    /** Returns how much of the node's write-ahead log the first entry keeps from being reused. */
+    public long getRetainedWalBytes() {
+        return wal.countBytesSince(getFirstPosition());
+    }
+
+    public List<Integer> getVoterIds() {
+        return voterIds;
+    }
+
+    /** Returns the term of the entry at {@code index}, which is at least the snapshot's index. */
+    public long getEntryTerm(long index) {
+        return index == snapshot.index() ? snapshot.term() : entries.getTerm(index);
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    long getLastTerm() {
+        return getEntryTerm(getLastIndex());
+    }
+
+    long getDurableIndex() {
+        return durableIndex;
+    }
+
+    long getMembershipIndex() {
+        return membershipIndex;
+    }
+
+    boolean isBlank() {
+        return blank;
+    }
+
+    /** Returns whether the term and any installed snapshot are durable. No message may be sent before they are. */
+    boolean arePromisesDurable() {
+        return wal.isDurable(promiseRecordNumber);
+    }
+
+    EntryTable getEntries() {
+        return entries;
+    }
+
+    boolean contains(long index, long entryTerm) {
+        return index >= snapshot.index() && index <= getLastIndex() && getEntryTerm(index) == entryTerm;
+    }
+
+    /** Returns the last index up to {@code index} whose term is at most {@code maximumTerm}, or the snapshot's. */
+    long findLastPossibleMatch(long index, long maximumTerm) {
+        long candidate = Math.min(index, getLastIndex());
+        while (candidate > snapshot.index() && getEntryTerm(candidate) > maximumTerm) {
+            candidate--;
+        }
+        return candidate;
+    }
+
+    /** Enters {@code newTerm}. {@code votes} records that this member grants its vote in it. */
+    void setTerm(long newTerm, boolean votes) {
+        term = newTerm;
+        blank &= !votes;
+        promiseRecordNumber = saveState(false);
+    }
+
+    void append(LogEntry entry) {
+        if (blank) {
+            blank = false;
+            saveState(false);
+        }
+        entries.add(entry, entry.body().length, --lastWriteId);
+        wal.append(new WalRecord.Entry(groupId, getLastIndex(), entry, lastWriteId));
+        if (entry.membership()) {
+            refreshMembership();
+        }
+    }
+
+    /** Removes the entries from {@code index} on. The next append, of another term, makes that durable. */
+    void removeFrom(long index) {
+        entries.removeFrom(index);
+        durableIndex = Math.min(durableIndex, index - 1);
+        evictedIndex = Math.min(evictedIndex, index - 1);
+        refreshMembership();
+    }
+
+    /** Replaces the committed entries up to {@code index} with a snapshot. */
+    void compact(long index, byte[] data) {
+        snapshot = new Snapshot(index, getEntryTerm(index), decodeVotersAt(findMembershipIndex(index)), data);
+        entries.removeThrough(index);
+        evictedIndex = Math.max(evictedIndex, index);
+        saveState(false);
+    }
+
+    /** Replaces the whole log. */
+    void install(Snapshot newSnapshot) {
+        snapshot = newSnapshot;
+        blank = false;
+        entries = new EntryTable(snapshot.index() + 1);
+        durableIndex = snapshot.index();
+        evictedIndex = snapshot.index();
+        promiseRecordNumber = saveState(true);
+        refreshMembership();
+    }
+
+    void onEntryDurable(WalRecord.Entry record, long position) {
+        long index = record.index();
+        if (index > snapshot.index() && index <= getLastIndex() && entries.getPosition(index) == record.writeId()) {
+            entries.setPosition(index, position);
+            durableIndex = Math.max(durableIndex, index);
+        } else if (index <= snapshot.index() && index == durableIndex + 1 && record.writeId() < 0) {
+            // The other members committed this entry, and it was compacted, before the local write completed.
+            durableIndex = index;
+        }
+    }
+
+    /** Drops the durable bodies up to {@code consumedIndex}, and more if they exceed {@code cacheBytes}. */
+    void evictBodies(long consumedIndex, int cacheBytes) {
+        while (evictedIndex < durableIndex
+                && (evictedIndex < consumedIndex || countBytes(evictedIndex, durableIndex) > cacheBytes)) {
+            entries.evictBody(++evictedIndex);
+        }
+    }
+
+    /** Returns the oldest position in the write-ahead log that this group needs. */
+    long getFirstPosition() {
+        return durableIndex > snapshot.index() ? entries.getPosition(snapshot.index() + 1) : wal.getEndPosition();
+    }
+
+    /** Writes all entries again, so that their old segments can be reused. */
+    void relocate(List<LogEntry> allEntries) {
+        long index = snapshot.index();
+        for (LogEntry entry : allEntries) {
+            index++;
+            wal.append(new WalRecord.Entry(groupId, index, entry, entries.getPosition(index)));
+        }
+    }
+
+    private long saveState(boolean discardsEntries) {
+        ByteBuffer state = ByteBuffer.allocate(Long.BYTES + 1 + snapshot.getEncodedBytes());
+        state.putLong(term);
+        Fields.putBoolean(state, blank);
+        snapshot.encode(state);
+        return wal.append(new WalRecord.State(groupId, state.array(), discardsEntries));
+    }
+
+    private void refreshMembership() {
+        membershipIndex = findMembershipIndex(getLastIndex());
+        voterIds = decodeVotersAt(membershipIndex);
+    }
+
+    private long findMembershipIndex(long maximumIndex) {
+        long index = maximumIndex;
+        while (index > snapshot.index() && !entries.isMembership(index)) {
+            index--;
+        }
+        return index;
+    }
+
+    private List<Integer> decodeVotersAt(long index) {
+        return index == snapshot.index() ? snapshot.voterIds() : Snapshot.decodeVoters(entries.getHeader(index));
+    }
+}

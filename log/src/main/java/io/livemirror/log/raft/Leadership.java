@@ -1,0 +1,266 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.LogEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Replicates and commits entries during one term in which this member leads. */
+final class Leadership {
+    private final RaftGroup group;
+    private final ReplicatedLog node;
+    private final GroupLog log;
+    private final List<FollowerProgress> followers = new ArrayList<>();
+    private final MembershipController controller;
+    private final long firstIndex;
+    private long lastSequence;
+    private long previousTickCommitIndex;
+    private long commitProgressNanos;
+
+    /** Starts the term with a membership entry, whose commit also commits all earlier entries. */
+    Leadership(RaftGroup group, ReplicatedLog node, GroupLog log, List<Integer> voterIds) {
+        this.group = group;
+        this.node = node;
+        this.log = log;
+        controller = new MembershipController(group, node, followers);
+        firstIndex = log.getLastIndex() + 1;
+        commitProgressNanos = node.getNowNanos();
+        refreshFollowers();
+        appendMembership(voterIds);
+    }
+
+    /** Makes the followers equal to the voters and the target members. Those that are not voters only catch up. */
+    void refreshFollowers() {
+        List<Integer> peerIds = group.listPeerIds();
+        followers.removeIf(follower -> !peerIds.contains(follower.nodeId));
+        for (int peerId : peerIds) {
+            if (findFollower(peerId) == null) {
+                followers.add(
+                        new FollowerProgress(peerId, group.createReader(), log.getLastIndex(), node.getNowNanos()));
+            }
+        }
+    }
+
+    boolean isTransferring() {
+        return controller.isTransferring();
+    }
+
+    boolean hasBackpressure() {
+        int fullCount = 0;
+        for (FollowerProgress follower : followers) {
+            if (follower.responsive && follower.hasFlag(MemberFlags.BACKLOGGED)) {
+                return true;
+            }
+            fullCount += follower.hasFlag(MemberFlags.LOG_FULL) ? 1 : 0;
+        }
+        return fullCount > log.getVoterIds().size() - computeMajority()
+                || log.countBytes(group.getCommitIndex(), log.getLastIndex())
+                        >= node.getOptions().windowBytes();
+    }
+
+    /** Returns the highest index that all responsive followers have stored. */
+    long computeReplicatedIndex() {
+        long index = log.getLastIndex();
+        for (FollowerProgress follower : followers) {
+            if (follower.responsive) {
+                index = Math.min(index, follower.matchIndex);
+            }
+        }
+        return index;
+    }
+
+    /** Returns whether the committed membership excludes {@code nodeId}. */
+    boolean hasRemoved(int nodeId) {
+        return findFollower(nodeId) == null && group.getCommitIndex() >= log.getMembershipIndex();
+    }
+
+    void onAppendResult(int senderId, Message.AppendResult result) {
+        FollowerProgress follower = findFollower(senderId);
+        if (follower == null || result.sequence() < follower.acknowledgedSequence) {
+            return;
+        }
+        if (result.incarnation() != follower.incarnation) {
+            startIncarnation(follower, result);
+        }
+        follower.acknowledgedSequence = result.sequence();
+        follower.contactNanos = node.getNowNanos();
+        follower.responsive = true;
+        follower.flags = result.flags();
+        if (result.accepted()) {
+            follower.matchIndex = Math.max(follower.matchIndex, result.index());
+            follower.windowStartIndex = Math.max(follower.windowStartIndex, result.index());
+            follower.nextIndex = Math.max(follower.nextIndex, result.index() + 1);
+        } else if (result.sequence() >= follower.rewindSequence) {
+            long index = log.findLastPossibleMatch(result.index(), result.indexTerm());
+            boolean needsSnapshot = index == log.getSnapshot().index() && log.getEntryTerm(index) > result.indexTerm();
+            follower.nextIndex = needsSnapshot ? index : index + 1;
+            follower.windowStartIndex = follower.nextIndex - 1;
+            follower.rewindSequence = lastSequence + 1;
+            follower.heartbeatDue = true;
+        }
+    }
+
+    void onDisconnected(int nodeId) {
+        FollowerProgress follower = findFollower(nodeId);
+        if (follower != null) {
+            follower.responsive = false;
+        }
+    }
+
+    /** Returns the last entry of this term that a majority of confirmed voters has stored, or 0. */
+    long computeCommitIndex() {
+        long[] indexes = new long[log.getVoterIds().size()];
+        int voterCount = 0;
+        indexes[voterCount++] = log.getDurableIndex();
+        for (FollowerProgress follower : followers) {
+            if (isVoter(follower) && follower.hasFlag(MemberFlags.CONFIRMED)) {
+                indexes[voterCount++] = follower.matchIndex;
+            }
+        }
+        Arrays.sort(indexes);
+        long index = indexes[indexes.length - computeMajority()];
+        return index >= firstIndex ? index : 0;
+    }
+
+    void replicate() {
+        for (FollowerProgress follower : followers) {
+            replicateTo(follower);
+        }
+        controller.continueTransfer();
+    }
+
+    /** Runs the timers, and returns false if this member must resign. */
+    boolean tick() {
+        long nowNanos = node.getNowNanos();
+        long timeoutNanos = node.getOptions().electionTimeoutNanos();
+        long commitIndex = group.getCommitIndex();
+        int reachableVoterCount = 1;
+        for (FollowerProgress follower : followers) {
+            long silenceNanos = nowNanos - follower.contactNanos;
+            follower.heartbeatDue = true;
+            follower.responsive &= silenceNanos < timeoutNanos;
+            boolean current = follower.responsive
+                    && follower.hasFlag(MemberFlags.CONFIRMED)
+                    && follower.matchIndex >= previousTickCommitIndex;
+            follower.currentTickCount = current ? Math.min(follower.currentTickCount + 1, Short.MAX_VALUE) : 0;
+            reachableVoterCount += isVoter(follower) && silenceNanos < 2 * timeoutNanos ? 1 : 0;
+        }
+        if (commitIndex > previousTickCommitIndex || commitIndex == log.getLastIndex()) {
+            commitProgressNanos = nowNanos;
+        }
+        previousTickCommitIndex = commitIndex;
+        if (commitIndex >= log.getMembershipIndex()) {
+            List<Integer> voterIds = controller.chooseNextVoters();
+            if (voterIds != null) {
+                appendMembership(voterIds);
+            }
+        }
+        controller.considerTransfer();
+        boolean stuck =
+                node.isDiskStalled() && nowNanos - commitProgressNanos > 2 * timeoutNanos && !followers.isEmpty();
+        return reachableVoterCount >= computeMajority() && !stuck;
+    }
+
+    private void appendMembership(List<Integer> voterIds) {
+        log.append(new LogEntry(log.getTerm(), true, Snapshot.encodeVoters(voterIds), LogEntry.NO_BYTES));
+        refreshFollowers();
+    }
+
+    private void startIncarnation(FollowerProgress follower, Message.AppendResult result) {
+        follower.incarnation = result.incarnation();
+        follower.matchIndex = 0;
+        follower.currentTickCount = 0;
+        follower.confirmationIndex = log.getLastIndex();
+        follower.confirmationSequence = lastSequence + 1;
+        if (!MemberFlags.contains(result.flags(), MemberFlags.CONFIRMED)) {
+            followers.forEach(peer -> peer.heartbeatDue = true);
+        }
+    }
+
+    /**
+     * A restarted follower may have forgotten entries that it acknowledged and votes that it granted. It has the entries
+     * once it reaches {@code confirmationIndex}. The votes cannot matter once every majority that includes it has
+     * another member that was still in this term after the restart.
+     */
+    private boolean canConfirm(FollowerProgress follower) {
+        if (follower.incarnation == 0
+                || follower.hasFlag(MemberFlags.CONFIRMED)
+                || follower.matchIndex < follower.confirmationIndex) {
+            return false;
+        }
+        int witnessCount = 1;
+        for (FollowerProgress other : followers) {
+            if (other.nodeId != follower.nodeId
+                    && isVoter(other)
+                    && other.acknowledgedSequence >= follower.confirmationSequence) {
+                witnessCount++;
+            }
+        }
+        return witnessCount > log.getVoterIds().size() - computeMajority();
+    }
+
+    private void replicateTo(FollowerProgress follower) {
+        boolean confirms = canConfirm(follower);
+        Snapshot snapshot = log.getSnapshot();
+        if (follower.nextIndex <= snapshot.index()) {
+            follower.nextIndex = snapshot.index() + 1;
+            follower.windowStartIndex = snapshot.index();
+            // An unresponsive follower gets the snapshot after it rejects a heartbeat.
+            if (follower.responsive) {
+                sendAppend(follower, snapshot, List.of(), confirms);
+            }
+        }
+        while (follower.responsive
+                && follower.nextIndex <= log.getLastIndex()
+                && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1)
+                        < node.getOptions().windowBytes()) {
+            List<LogEntry> entries = follower.reader.read(follower.nextIndex, log.getLastIndex());
+            if (entries.isEmpty()) {
+                break;
+            }
+            sendAppend(follower, null, entries, confirms);
+        }
+        if (follower.heartbeatDue
+                || (follower.responsive && (confirms || follower.sentCommitIndex < group.getCommitIndex()))) {
+            sendAppend(follower, null, List.of(), confirms);
+        }
+    }
+
+    private void sendAppend(
+            FollowerProgress follower, @Nullable Snapshot snapshot, List<LogEntry> entries, boolean confirms) {
+        long previousIndex = follower.nextIndex - 1;
+        group.send(
+                follower.nodeId,
+                new Message.Append(
+                        group.getGroupId(),
+                        log.getTerm(),
+                        ++lastSequence,
+                        previousIndex,
+                        log.getEntryTerm(previousIndex),
+                        group.getCommitIndex(),
+                        confirms ? follower.incarnation : 0,
+                        snapshot,
+                        entries));
+        follower.nextIndex += entries.size();
+        follower.sentCommitIndex = group.getCommitIndex();
+        follower.heartbeatDue = false;
+    }
+
+    private int computeMajority() {
+        return log.getVoterIds().size() / 2 + 1;
+    }
+
+    private boolean isVoter(FollowerProgress follower) {
+        return log.getVoterIds().contains(follower.nodeId);
+    }
+
+    private @Nullable FollowerProgress findFollower(int nodeId) {
+        for (FollowerProgress follower : followers) {
+            if (follower.nodeId == nodeId) {
+                return follower;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,69 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message between two members of one group. */
+sealed interface Message {
+    int groupId();
+
+    /** Returns the sender's current term. */
+    long term();
+
+    /**
+     * Entries, or a heartbeat.
+     *
+     * @param sequence increases with each message of the leader in this term
+     * @param confirmedIncarnation the incarnation of the receiver that the leader confirms, or 0
+     * @param snapshot replaces the receiver's log if that lacks the entry at {@code previousIndex}
+     */
+    record Append(
+            int groupId,
+            long term,
+            long sequence,
+            long previousIndex,
+            long previousTerm,
+            long commitIndex,
+            long confirmedIncarnation,
+            @Nullable Snapshot snapshot,
+            List<LogEntry> entries)
+            implements Message {}
+
+    /**
+     * A follower's state after the append with {@code sequence}.
+     *
+     * @param incarnation a random number that changes whenever the follower may have lost state
+     * @param index if accepted, the last durable entry that matches the leader; otherwise the last that might match
+     * @param indexTerm if not accepted, the term of the entry at {@code index}
+     * @param flags see {@link MemberFlags}
+     */
+    record AppendResult(
+            int groupId,
+            long term,
+            long sequence,
+            long incarnation,
+            boolean accepted,
+            long index,
+            long indexTerm,
+            int flags)
+            implements Message {}
+
+    /** Asks for a vote in {@code term}, or if {@code preVote}, whether one would be granted in the next term. */
+    record VoteRequest(int groupId, long term, long electionId, boolean preVote, long lastIndex, long lastTerm)
+            implements Message {}
+
+    /**
+     * Answers the request with {@code electionId}.
+     *
+     * @param blank whether the voter's disk has no record of any vote or entry
+     */
+    record VoteResult(int groupId, long term, long electionId, boolean granted, boolean confirmed, boolean blank)
+            implements Message {}
+
+    /** Tells a follower that has the leader's whole log to start an election now. */
+    record TakeLeadership(int groupId, long term) implements Message {}
+
+    /** Tells a node that it is no member in the leader's committed log, which ends at {@code lastIndex}. */
+    record Remove(int groupId, long term, long lastIndex) implements Message {}
+}

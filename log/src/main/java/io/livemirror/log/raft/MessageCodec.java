@@ -1,0 +1,146 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.Fields;
+import io.livemirror.log.wal.LogEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes the messages of many groups as one transport message: a format version, then each message. */
+final class MessageCodec {
+    private static final byte VERSION = 1;
+    private static final byte APPEND = 1;
+    private static final byte APPEND_RESULT = 2;
+    private static final byte VOTE_REQUEST = 3;
+    private static final byte VOTE_RESULT = 4;
+    private static final byte TAKE_LEADERSHIP = 5;
+    private static final byte REMOVE = 6;
+    private static final int MAX_FIXED_BYTES = 64;
+
+    private MessageCodec() {}
+
+    static int computeMaximumBytes(Message message) {
+        int byteCount = MAX_FIXED_BYTES;
+        if (message instanceof Message.Append append) {
+            for (LogEntry entry : append.entries()) {
+                byteCount += entry.getEncodedBytes();
+            }
+            Snapshot snapshot = append.snapshot();
+            byteCount += snapshot == null ? 0 : snapshot.getEncodedBytes();
+        }
+        return byteCount;
+    }
+
+    static void encode(List<Message> messages, ByteBuffer target) {
+        target.put(VERSION);
+        for (Message message : messages) {
+            target.putInt(message.groupId()).putLong(message.term());
+            encodeFields(message, target);
+        }
+    }
+
+    static List<Message> decode(ByteBuffer source) {
+        byte version = source.get();
+        if (version != VERSION) {
+            throw new IllegalArgumentException(
+                    "log message has formatVersion=%d, expected %d".formatted(version, VERSION));
+        }
+        List<Message> messages = new ArrayList<>();
+        while (source.hasRemaining()) {
+            messages.add(decodeFields(source.getInt(), source.getLong(), source));
+        }
+        return messages;
+    }
+
+    private static void encodeFields(Message message, ByteBuffer target) {
+        switch (message) {
+            case Message.Append append -> encodeAppend(append, target);
+            case Message.AppendResult result -> {
+                target.put(APPEND_RESULT).putLong(result.sequence()).putLong(result.incarnation());
+                Fields.putBoolean(target, result.accepted());
+                target.putLong(result.index()).putLong(result.indexTerm()).putInt(result.flags());
+            }
+            case Message.VoteRequest request -> {
+                target.put(VOTE_REQUEST).putLong(request.electionId());
+                Fields.putBoolean(target, request.preVote());
+                target.putLong(request.lastIndex()).putLong(request.lastTerm());
+            }
+            case Message.VoteResult result -> {
+                target.put(VOTE_RESULT).putLong(result.electionId());
+                Fields.putBoolean(target, result.granted());
+                Fields.putBoolean(target, result.confirmed());
+                Fields.putBoolean(target, result.blank());
+            }
+            case Message.TakeLeadership _ -> target.put(TAKE_LEADERSHIP);
+            case Message.Remove remove -> target.put(REMOVE).putLong(remove.lastIndex());
+        }
+    }
+
+    private static Message decodeFields(int groupId, long term, ByteBuffer source) {
+        byte type = source.get();
+        return switch (type) {
+            case APPEND ->
+                new Message.Append(
+                        groupId,
+                        term,
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        Fields.getBoolean(source) ? Snapshot.decode(source) : null,
+                        decodeEntries(source));
+            case APPEND_RESULT ->
+                new Message.AppendResult(
+                        groupId,
+                        term,
+                        source.getLong(),
+                        source.getLong(),
+                        Fields.getBoolean(source),
+                        source.getLong(),
+                        source.getLong(),
+                        source.getInt());
+            case VOTE_REQUEST ->
+                new Message.VoteRequest(
+                        groupId, term, source.getLong(), Fields.getBoolean(source), source.getLong(), source.getLong());
+            case VOTE_RESULT ->
+                new Message.VoteResult(
+                        groupId,
+                        term,
+                        source.getLong(),
+                        Fields.getBoolean(source),
+                        Fields.getBoolean(source),
+                        Fields.getBoolean(source));
+            case TAKE_LEADERSHIP -> new Message.TakeLeadership(groupId, term);
+            case REMOVE -> new Message.Remove(groupId, term, source.getLong());
+            default ->
+                throw new IllegalArgumentException("unknown messageType=%d for groupId=%d".formatted(type, groupId));
+        };
+    }
+
+    private static void encodeAppend(Message.Append append, ByteBuffer target) {
+        target.put(APPEND)
+                .putLong(append.sequence())
+                .putLong(append.previousIndex())
+                .putLong(append.previousTerm())
+                .putLong(append.commitIndex())
+                .putLong(append.confirmedIncarnation());
+        Snapshot snapshot = append.snapshot();
+        Fields.putBoolean(target, snapshot != null);
+        if (snapshot != null) {
+            snapshot.encode(target);
+        }
+        target.putInt(append.entries().size());
+        for (LogEntry entry : append.entries()) {
+            entry.encode(target);
+        }
+    }
+
+    private static List<LogEntry> decodeEntries(ByteBuffer source) {
+        List<LogEntry> entries = new ArrayList<>();
+        for (int remaining = source.getInt(); remaining > 0; remaining--) {
+            entries.add(LogEntry.decode(source));
+        }
+        return entries;
+    }
+}

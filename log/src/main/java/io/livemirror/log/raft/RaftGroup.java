@@ -1,0 +1,375 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's member of one Raft group. Only the log thread uses it.
+ *
+ * <p>Inputs mark the group as changed. Once per cycle a changed group updates its commit index, runs the application's
+ * listener, which may append entries, and sends its messages.
+ */
+public final class RaftGroup {
+    private final int groupId;
+    private final ReplicatedLog node;
+    private final GroupLog log;
+    private final Elections elections;
+    private final EntryReader relocationReader;
+    private final List<Runnable> deferredSends = new ArrayList<>();
+    private TargetMembership target;
+    private Runnable listener = () -> {};
+    private @Nullable Leadership leadership;
+    private @Nullable Following following;
+    private boolean leaderKnown;
+    private long incarnation;
+    private boolean confirmed;
+    private long commitIndex;
+    private boolean caughtUp;
+    private long consumedIndex;
+    private int applicationFlags;
+    private boolean relocationDue;
+    private boolean changed;
+    private boolean dropped;
+
+    RaftGroup(int groupId, ReplicatedLog node, TargetMembership target, boolean confirmed) {
+        this.groupId = groupId;
+        this.node = node;
+        this.target = target;
+        this.confirmed = confirmed;
+        incarnation = node.getRandom().nextLong() | 1;
+        log = new GroupLog(groupId, node.getWal(), target.initialVoterIds());
+        commitIndex = log.getSnapshot().index();
+        elections = new Elections(this, node, log);
+        relocationReader = new EntryReader(this, node.getWal(), Integer.MAX_VALUE);
+        elections.scheduleCampaign();
+    }
+
+    /** Sets the application's callback, which runs after any change and at least once per heartbeat interval. */
+    public void setListener(Runnable newListener) {
+        listener = newListener;
+    }
+
+    public void setTarget(TargetMembership newTarget) {
+        target = newTarget;
+        if (leadership != null) {
+            leadership.refreshFollowers();
+        }
+        markChanged();
+    }
+
+    /**
+     * Reports the application's state.
+     *
+     * @param serving whether it has applied nearly all committed entries, which makes this member a good leader
+     * @param backlogged whether the leader should delay new data until it has applied more
+     * @param newConsumedIndex the last entry whose body it no longer needs in memory
+     */
+    public void setApplicationState(boolean serving, boolean backlogged, long newConsumedIndex) {
+        applicationFlags = (serving ? MemberFlags.SERVING : 0) | (backlogged ? MemberFlags.BACKLOGGED : 0);
+        consumedIndex = newConsumedIndex;
+    }
+
+    /** Schedules the listener for this cycle. */
+    public void markChanged() {
+        if (!changed) {
+            changed = true;
+            node.scheduleGroup(this);
+        }
+    }
+
+    public int getGroupId() {
+        return groupId;
+    }
+
+    public GroupLog getLog() {
+        return log;
+    }
+
+    public long getTerm() {
+        return log.getTerm();
+    }
+
+    /** Returns the last entry known to be committed. It decreases only when this member is removed. */
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Returns whether the commit index includes every entry that was committed before this member started. */
+    public boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    /** Returns 0 while no leader is known. */
+    public int getLeaderId() {
+        if (leadership != null) {
+            return node.getNodeId();
+        }
+        return following != null && leaderKnown ? following.leaderId : 0;
+    }
+
+    public boolean isLeader() {
+        return leadership != null;
+    }
+
+    /** Returns whether this member counts in quorums: a restarted one does so only after a leader confirms it. */
+    public boolean isConfirmed() {
+        return confirmed;
+    }
+
+    /** Returns false once the group has removed this node and its log has been discarded. */
+    public boolean isMember() {
+        return !log.getVoterIds().isEmpty() || target.memberIds().contains(node.getNodeId());
+    }
+
+    /** Returns whether {@link #append} may be called: this member leads and is not handing over. */
+    public boolean canAppend() {
+        return leadership != null && !leadership.isTransferring();
+    }
+
+    /** Returns whether the leader should delay new data. It may still append the entries that free space. */
+    public boolean hasBackpressure() {
+        return node.hasBackpressure()
+                || MemberFlags.contains(applicationFlags, MemberFlags.BACKLOGGED)
+                || (leadership != null && leadership.hasBackpressure());
+    }
+
+    /** Appends an entry and returns its index. It is lost if another leader replaces it before it is committed. */
+    public long append(byte[] header, byte[] body) {
+        if (!canAppend()) {
+            throw new IllegalStateException(
+                    "nodeId=%d cannot append to groupId=%d in term=%d".formatted(node.getNodeId(), groupId, getTerm()));
+        }
+        log.append(new LogEntry(getTerm(), false, header, body));
+        markChanged();
+        return log.getLastIndex();
+    }
+
+    public EntryReader createReader() {
+        return new EntryReader(this, node.getWal(), node.getOptions().windowBytes() / 4);
+    }
+
+    /** Returns the highest index that no responsive follower of this member needs any more. */
+    public long computeReplicatedIndex() {
+        return leadership == null ? commitIndex : Math.min(commitIndex, leadership.computeReplicatedIndex());
+    }
+
+    /** Replaces the committed entries up to {@code index} with the application's {@code snapshotData}. */
+    public void compact(long index, byte[] snapshotData) {
+        if (index > commitIndex) {
+            throw new IllegalArgumentException(
+                    "index=%d is above commitIndex=%d of groupId=%d".formatted(index, commitIndex, groupId));
+        }
+        log.compact(index, snapshotData);
+    }
+
+    /**
+     * Makes this member the only voter and the leader, for an operator who has lost a quorum. Entries that only the
+     * unreachable members hold are lost. The result is false if a reachable member has a leader or a longer log.
+     */
+    public CompletableFuture<Boolean> forceLeadership() {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        if (getLeaderId() != 0 && leadership == null) {
+            result.complete(false);
+        } else {
+            resign();
+            elections.forceElection(result);
+        }
+        return result;
+    }
+
+    void onMessage(int senderId, Message message) {
+        markChanged();
+        if (message instanceof Message.VoteRequest request) {
+            if (leadership != null && leadership.hasRemoved(senderId)) {
+                send(senderId, new Message.Remove(groupId, getTerm(), log.getLastIndex()));
+            }
+            elections.onVoteRequest(senderId, request);
+            return;
+        }
+        if (message.term() > getTerm()) {
+            enterTerm(message.term(), false);
+        }
+        boolean current = message.term() == getTerm();
+        switch (message) {
+            case Message.VoteResult result -> elections.onVoteResult(senderId, result);
+            case Message.Append append when current -> onAppend(senderId, append);
+            case Message.Append _ ->
+                send(senderId, new Message.AppendResult(groupId, getTerm(), -1, incarnation, false, 0, 0, 0));
+            case Message.AppendResult result
+            when current && leadership != null -> leadership.onAppendResult(senderId, result);
+            case Message.TakeLeadership _ when current -> elections.startRound(false);
+            case Message.Remove remove when current -> onRemove(remove);
+            default -> {}
+        }
+    }
+
+    void onDisconnected(int nodeId) {
+        if (leadership != null) {
+            leadership.onDisconnected(nodeId);
+        } else if (getLeaderId() == nodeId) {
+            forgetLeader();
+            elections.scheduleCampaign();
+        }
+    }
+
+    /** Runs once per heartbeat interval. */
+    void tick() {
+        markChanged();
+        if (leadership != null && !leadership.tick()) {
+            resign();
+        }
+        if (following != null && leaderKnown) {
+            following.requestResult();
+        }
+    }
+
+    void checkElectionDeadline() {
+        if (leadership == null) {
+            elections.checkDeadline();
+        }
+    }
+
+    void process() {
+        if (leadership != null) {
+            long quorumIndex = leadership.computeCommitIndex();
+            if (quorumIndex > 0) {
+                commitIndex = Math.max(commitIndex, quorumIndex);
+                caughtUp = true;
+            }
+        }
+        listener.run();
+        changed = false;
+        if (log.arePromisesDurable()) {
+            deferredSends.forEach(Runnable::run);
+            deferredSends.clear();
+            if (leadership != null) {
+                leadership.replicate();
+            } else if (following != null) {
+                following.acknowledge();
+            }
+        }
+        log.evictBodies(
+                Math.min(consumedIndex, computeReplicatedIndex()),
+                node.getOptions().cacheBytes());
+        if (relocationDue) {
+            relocateEntries();
+        }
+    }
+
+    void requestRelocation() {
+        relocationDue = true;
+    }
+
+    void markDropped() {
+        dropped = true;
+    }
+
+    boolean isDropped() {
+        return dropped;
+    }
+
+    /** Sends {@code message} as soon as the term in it is durable. */
+    void send(int nodeId, Message message) {
+        if (log.arePromisesDurable()) {
+            node.getOutbox().send(nodeId, message);
+        } else if (!node.isDiskStalled()) {
+            deferredSends.add(() -> node.getOutbox().send(nodeId, message));
+        }
+    }
+
+    void enterTerm(long term, boolean votes) {
+        resign();
+        forgetLeader();
+        log.setTerm(term, votes);
+        elections.onTermChanged();
+    }
+
+    void becomeLeader(List<Integer> voterIds) {
+        confirmed = true;
+        following = null;
+        leadership = new Leadership(this, node, log, voterIds);
+        markChanged();
+    }
+
+    void forgetLeader() {
+        leaderKnown = false;
+        markChanged();
+    }
+
+    /** Returns the voters and the target members, without this node. */
+    List<Integer> listPeerIds() {
+        return Stream.concat(log.getVoterIds().stream(), target.memberIds().stream())
+                .filter(nodeId -> nodeId != node.getNodeId())
+                .distinct()
+                .toList();
+    }
+
+    TargetMembership getTarget() {
+        return target;
+    }
+
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    int computeFlags() {
+        return applicationFlags | node.computeFlags() | (confirmed ? MemberFlags.CONFIRMED : 0);
+    }
+
+    private void resign() {
+        if (leadership != null) {
+            leadership = null;
+            elections.onLeaderContact();
+        }
+    }
+
+    private void onAppend(int senderId, Message.Append append) {
+        if (following == null || following.term != append.term()) {
+            following = new Following(this, log, senderId);
+        }
+        leaderKnown = true;
+        elections.onLeaderContact();
+        if (!following.onAppend(append)) {
+            return;
+        }
+        confirmed |= append.confirmedIncarnation() == incarnation;
+        long verifiedCommitIndex = Math.min(append.commitIndex(), following.getVerifiedIndex());
+        commitIndex = Math.max(
+                commitIndex, Math.max(verifiedCommitIndex, log.getSnapshot().index()));
+        // Only a confirmed member knows that its leader is not obsolete, and only a leader that has committed in its
+        // own term knows everything that was committed before.
+        caughtUp |= confirmed && commitIndex >= append.commitIndex() && log.getEntryTerm(commitIndex) == getTerm();
+    }
+
+    /** Keeps only the term, so that this node can never take part in starting the group again from an empty log. */
+    private void onRemove(Message.Remove remove) {
+        boolean obsolete = log.getLastTerm() == remove.term() && log.getLastIndex() > remove.lastIndex();
+        if (!obsolete && isMember() && !target.memberIds().contains(node.getNodeId())) {
+            log.install(Snapshot.createEmpty(List.of()));
+            following = null;
+            confirmed = false;
+            incarnation = node.getRandom().nextLong() | 1;
+            commitIndex = 0;
+            caughtUp = false;
+            elections.onTermChanged();
+        }
+    }
+
+    private void relocateEntries() {
+        long firstIndex = log.getSnapshot().index() + 1;
+        if (firstIndex <= log.getLastIndex() && log.getDurableIndex() == log.getLastIndex()) {
+            List<LogEntry> entries = relocationReader.read(firstIndex, log.getLastIndex());
+            if (entries.isEmpty()) {
+                return;
+            }
+            if (firstIndex + entries.size() > log.getLastIndex()) {
+                log.relocate(entries);
+            }
+        }
+        relocationDue = false;
+    }
+}

@@ -1,0 +1,241 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.log.wal.WalRecord;
+import io.livemirror.log.wal.WriteAheadLog;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * All Raft groups of one node, as a single-threaded state machine. Its driver runs the tasks of the environment's log
+ * executor and calls {@link #runCycle} after each batch of them, so one cycle's work for all groups shares one disk
+ * write and one message per node.
+ */
+public final class ReplicatedLog implements Closeable {
+    private static final int MAX_UNSYNCED_BYTES = 64 << 20;
+
+    /** An idle group's entries are relocated when they hold this many segments, if they are small. */
+    private static final int RELOCATION_SEGMENT_COUNT = 4;
+
+    private final WalEnvironment environment;
+    private final LogOptions options;
+    private final int nodeId;
+    private final WriteAheadLog wal;
+    private final Outbox outbox;
+    private final Int2ObjectHashMap<RaftGroup> groups = new Int2ObjectHashMap<>();
+    private final Long2LongHashMap tickLastIndexes = new Long2LongHashMap(-1);
+    private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
+    private final WriteAheadLog.Listener walListener = new DurabilityListener();
+    private long nextTickNanos;
+    private long nextDeadlineNanos;
+    private boolean stopping;
+    private boolean diskStalled;
+
+    /**
+     * Recovers the write-ahead log. Each recovered group must be opened or dropped before the first cycle.
+     *
+     * @param replicated whether every group has other members, from which a corrupt log can be restored
+     */
+    public ReplicatedLog(WalEnvironment environment, Transport transport, LogOptions options, boolean replicated)
+            throws IOException {
+        this.environment = environment;
+        this.options = options;
+        nodeId = transport.getLocalNodeId();
+        wal = new WriteAheadLog(environment, options.segmentBytes(), replicated);
+        outbox = new Outbox(transport);
+        nextTickNanos = getNowNanos();
+        nextDeadlineNanos = nextTickNanos;
+        transport.register(Channel.LOG, new Receiver());
+    }
+
+    /** Returns the groups in the write-ahead log that have been neither opened nor dropped. */
+    public List<Integer> getRecoveredGroupIds() {
+        return wal.getRecoveredGroupIds();
+    }
+
+    /**
+     * Starts this node's member of a group.
+     *
+     * @param isNew whether the group was created after this process started, so that no earlier process on this node
+     *     can have been a member
+     */
+    public RaftGroup openGroup(int groupId, TargetMembership target, boolean isNew) {
+        RaftGroup group = new RaftGroup(
+                groupId, this, target, isNew && target.initialVoterIds().contains(nodeId));
+        groups.put(groupId, group);
+        group.markChanged();
+        return group;
+    }
+
+    /** Discards a group for ever. */
+    public void dropGroup(int groupId) {
+        RaftGroup group = groups.remove(groupId);
+        if (group != null) {
+            group.markDropped();
+        }
+        tickLastIndexes.remove(groupId);
+        wal.takeRecoveredGroup(groupId);
+        wal.append(new WalRecord.Drop(groupId));
+    }
+
+    /** Makes every group that this node leads transfer its leadership. */
+    public void beginStopping() {
+        stopping = true;
+        nextTickNanos = getNowNanos();
+    }
+
+    /** Runs timers, processes the changed groups and starts their I/O. Returns the nanoseconds to the next timer. */
+    public long runCycle() {
+        long nowNanos = getNowNanos();
+        if (nowNanos - nextTickNanos >= 0) {
+            nextTickNanos = nowNanos + options.getHeartbeatNanos();
+            nextDeadlineNanos = nowNanos;
+            tick();
+        }
+        if (nowNanos - nextDeadlineNanos >= 0) {
+            nextDeadlineNanos = nextTickNanos;
+            groups.values().forEach(RaftGroup::checkElectionDeadline);
+        }
+        for (RaftGroup group = changedGroups.poll(); group != null; group = changedGroups.poll()) {
+            if (!group.isDropped()) {
+                group.process();
+            }
+        }
+        outbox.flush();
+        wal.flush(walListener);
+        return nextDeadlineNanos - nowNanos;
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public LogOptions getOptions() {
+        return options;
+    }
+
+    /** Returns the size of the write-ahead log that checkpoints have not released. */
+    public long getLiveBytes() {
+        return wal.getLiveBytes();
+    }
+
+    /** Closes the files. The executors must have stopped. */
+    @Override
+    public void close() throws IOException {
+        wal.close();
+    }
+
+    void scheduleGroup(RaftGroup group) {
+        changedGroups.add(group);
+    }
+
+    /** Asks for a check of the election deadlines no later than {@code deadlineNanos}. */
+    void requestDeadline(long deadlineNanos) {
+        if (deadlineNanos - nextDeadlineNanos < 0) {
+            nextDeadlineNanos = deadlineNanos;
+        }
+    }
+
+    boolean hasBackpressure() {
+        return isFull() || wal.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
+    }
+
+    int computeFlags() {
+        return (isFull() ? MemberFlags.LOG_FULL : 0) | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0);
+    }
+
+    boolean isStopping() {
+        return stopping;
+    }
+
+    boolean isDiskStalled() {
+        return diskStalled;
+    }
+
+    long getNowNanos() {
+        return environment.clock().getMonotonicNanos();
+    }
+
+    RandomGenerator getRandom() {
+        return environment.random();
+    }
+
+    WriteAheadLog getWal() {
+        return wal;
+    }
+
+    Outbox getOutbox() {
+        return outbox;
+    }
+
+    private boolean isFull() {
+        return wal.getLiveBytes() > options.budgetBytes();
+    }
+
+    private void tick() {
+        diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
+        long firstPosition = wal.getEndPosition();
+        for (RaftGroup group : groups.values()) {
+            group.tick();
+            GroupLog log = group.getLog();
+            firstPosition = Math.min(firstPosition, log.getFirstPosition());
+            boolean idle = tickLastIndexes.put(group.getGroupId(), log.getLastIndex()) == log.getLastIndex();
+            if (idle
+                    && !diskStalled
+                    && log.getRetainedWalBytes() >= (long) RELOCATION_SEGMENT_COUNT * options.segmentBytes()
+                    && log.countBytes(0, log.getLastIndex()) <= options.segmentBytes() / 256) {
+                group.requestRelocation();
+            }
+        }
+        wal.release(firstPosition);
+    }
+
+    private final class Receiver implements MessageReceiver {
+        @Override
+        public void onMessage(int senderNodeId, ByteBuffer encoded) {
+            List<Message> messages = MessageCodec.decode(encoded);
+            environment.logExecutor().execute(() -> {
+                for (Message message : messages) {
+                    RaftGroup group = groups.get(message.groupId());
+                    if (group != null) {
+                        group.onMessage(senderNodeId, message);
+                    }
+                }
+            });
+        }
+
+        @Override
+        public void onDisconnected(int peerId) {
+            environment.logExecutor().execute(() -> groups.values().forEach(group -> group.onDisconnected(peerId)));
+        }
+    }
+
+    private final class DurabilityListener implements WriteAheadLog.Listener {
+        @Override
+        public void onEntryDurable(WalRecord.Entry record, long position) {
+            RaftGroup group = groups.get(record.groupId());
+            if (group != null) {
+                group.getLog().onEntryDurable(record, position);
+                group.markChanged();
+            }
+        }
+
+        @Override
+        public void onStateDurable(int groupId) {
+            RaftGroup group = groups.get(groupId);
+            if (group != null) {
+                group.markChanged();
+            }
+        }
+    }
+}

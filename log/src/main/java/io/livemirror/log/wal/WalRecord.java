@@ -1,0 +1,20 @@
+package io.livemirror.log.wal;
+
+/** A change to one group's durable state. Records become durable in the order in which they were appended. */
+public sealed interface WalRecord {
+    /**
+     * Stores an entry. If the group has another term at {@code index}, it removes that entry and all later ones.
+     *
+     * @param writeId is returned to {@link WriteAheadLog.Listener#onEntryDurable}
+     */
+    record Entry(int groupId, long index, LogEntry entry, long writeId) implements WalRecord {}
+
+    /** Replaces the group's opaque state, and removes all its entries if {@code discardsEntries}. */
+    record State(int groupId, byte[] state, boolean discardsEntries) implements WalRecord {}
+
+    /** Removes the group. */
+    record Drop(int groupId) implements WalRecord {}
+
+    /** Declares that no entry before {@code position} is needed, given the earlier records. */
+    record Release(long position) implements WalRecord {}
+}

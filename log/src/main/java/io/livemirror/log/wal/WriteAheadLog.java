@@ -1,0 +1,208 @@
+package io.livemirror.log.wal;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the records of all groups durable with group commit: one write is in progress at a time, and the next takes
+ * every record that arrived meanwhile. Only the log thread calls it. A failed write is fatal, because the state of the
+ * file is then unknown.
+ */
+public final class WriteAheadLog implements Closeable {
+    private static final ThreadLocal<BlockBuffer> READ_BUFFER = ThreadLocal.withInitial(BlockBuffer::new);
+
+    private final WalEnvironment environment;
+    private final int segmentBytes;
+    private final SegmentWriter writer;
+    private final SortedMap<Integer, RecoveredGroup> recoveredGroups;
+    private List<WalRecord> queuedRecords = new ArrayList<>();
+    private long appendedRecordCount;
+    private long durableRecordCount;
+    private long unsyncedBytes;
+    private long endPosition;
+    private long releasedPosition;
+    private boolean writing;
+    private long writeStartNanos;
+
+    /** Receives the results of writes on the log thread. */
+    public interface Listener {
+        /** Reports that the body of {@code record} can be read at {@code position}. */
+        void onEntryDurable(WalRecord.Entry record, long position);
+
+        void onStateDurable(int groupId);
+    }
+
+    /**
+     * Recovers the log in the environment's directory, or creates an empty one.
+     *
+     * @param discardsCorruptSuffix whether to continue with the records before a corrupt frame, or to fail
+     */
+    public WriteAheadLog(WalEnvironment environment, int segmentBytes, boolean discardsCorruptSuffix)
+            throws IOException {
+        this.environment = environment;
+        this.segmentBytes = segmentBytes;
+        environment.disk().createDirectories(environment.directory());
+        WalRecovery recovery = new WalRecovery(environment.disk(), environment.directory());
+        recoveredGroups = recovery.groups;
+        if (recovery.corruption != null && !discardsCorruptSuffix) {
+            for (Segment segment : recovery.openedSegments) {
+                segment.file.close();
+            }
+            throw new LivemirrorException(
+                    SqlState.DATA_CORRUPTED, "the only copy of the log is corrupt: " + recovery.corruption);
+        }
+        writer = new SegmentWriter(
+                environment.disk(),
+                environment.directory(),
+                segmentBytes,
+                new SplittableRandom(environment.random().nextLong()),
+                recovery);
+        endPosition = writer.getEndPosition();
+        releasedPosition = recovery.liveSegments.isEmpty()
+                ? endPosition
+                : recovery.liveSegments.getFirst().computePosition(0);
+    }
+
+    /** Returns the recovered groups that have not been taken. */
+    public List<Integer> getRecoveredGroupIds() {
+        return List.copyOf(recoveredGroups.keySet());
+    }
+
+    public @Nullable RecoveredGroup takeRecoveredGroup(int groupId) {
+        return recoveredGroups.remove(groupId);
+    }
+
+    /** Queues a record and returns its number, for {@link #isDurable}. */
+    public long append(WalRecord record) {
+        queuedRecords.add(record);
+        unsyncedBytes += WalFormat.computeRecordBytes(record);
+        return ++appendedRecordCount;
+    }
+
+    public boolean isDurable(long recordNumber) {
+        return recordNumber <= durableRecordCount;
+    }
+
+    /** Starts writing the queued records, unless a write is in progress. */
+    public void flush(Listener listener) {
+        if (writing || queuedRecords.isEmpty()) {
+            return;
+        }
+        List<WalRecord> records = queuedRecords;
+        long byteCount = unsyncedBytes;
+        queuedRecords = new ArrayList<>();
+        writing = true;
+        writeStartNanos = environment.clock().getMonotonicNanos();
+        environment.writeExecutor().execute(() -> {
+            try {
+                long[] positions = writer.write(records);
+                long newEndPosition = writer.getEndPosition();
+                environment.logExecutor().execute(() -> {
+                    endPosition = newEndPosition;
+                    unsyncedBytes -= byteCount;
+                    completeWrite(records, positions, listener);
+                });
+            } catch (IOException e) {
+                environment.logExecutor().execute(() -> {
+                    throw new LivemirrorException(
+                            SqlState.IO_ERROR,
+                            "cannot write the log in directory=%s: %s".formatted(environment.directory(), e),
+                            e);
+                });
+            }
+        });
+    }
+
+    /** Allows the reuse of the segments before {@code position}, once the queued records are durable. */
+    public void release(long position) {
+        if (Segment.extractGeneration(position) > Segment.extractGeneration(releasedPosition)) {
+            releasedPosition = position;
+            append(new WalRecord.Release(position));
+        }
+    }
+
+    /**
+     * Reads bodies and passes them to {@code consumer} on the log thread. A body is null if its segment was reused or
+     * its checksum is wrong.
+     */
+    public void readBodies(long[] positions, int[] lengths, Consumer<byte[] @Nullable []> consumer) {
+        environment.readExecutor().execute(() -> {
+            byte[] @Nullable [] bodies = new byte[positions.length][];
+            for (int index = 0; index < positions.length; index++) {
+                bodies[index] = lengths[index] == 0 ? LogEntry.NO_BYTES : readBody(positions[index], lengths[index]);
+            }
+            environment.logExecutor().execute(() -> consumer.accept(bodies));
+        });
+    }
+
+    /** Returns the position after the last durable record. */
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns the size of the complete segments from the one that holds {@code position} to the newest. */
+    public long countBytesSince(long position) {
+        return (Segment.extractGeneration(endPosition) - Segment.extractGeneration(position)) * segmentBytes;
+    }
+
+    public long getLiveBytes() {
+        return countBytesSince(releasedPosition);
+    }
+
+    public long getUnsyncedBytes() {
+        return unsyncedBytes;
+    }
+
+    /** Returns how long the write in progress has taken, or 0. */
+    public long getWriteAgeNanos() {
+        return writing ? environment.clock().getMonotonicNanos() - writeStartNanos : 0;
+    }
+
+    /** Closes the files. The executors must have stopped. */
+    @Override
+    public void close() throws IOException {
+        writer.close();
+    }
+
+    private void completeWrite(List<WalRecord> records, long[] positions, Listener listener) {
+        writing = false;
+        durableRecordCount += records.size();
+        for (int index = 0; index < records.size(); index++) {
+            if (records.get(index) instanceof WalRecord.Entry entry) {
+                listener.onEntryDurable(entry, positions[index]);
+            } else if (records.get(index) instanceof WalRecord.State state) {
+                listener.onStateDurable(state.groupId());
+            }
+        }
+    }
+
+    private byte @Nullable [] readBody(long position, int length) {
+        Segment segment = writer.findSegment(position);
+        if (segment == null) {
+            return null;
+        }
+        int offset = Segment.extractOffset(position);
+        int offsetInBlock = offset % Disk.BLOCK_BYTES;
+        try {
+            ByteBuffer blocks = READ_BUFFER
+                    .get()
+                    .read(segment.file, offset - offsetInBlock, offsetInBlock + length + Integer.BYTES);
+            byte[] body = new byte[length];
+            int checksum = blocks.position(offsetInBlock).get(body).getInt();
+            return checksum == WalFormat.computeBodyChecksum(body, position) ? body : null;
+        } catch (IOException e) {
+            // The file of a released segment may have been deleted. The caller knows whether the body is still live.
+            return null;
+        }
+    }
+}
