@@ -1,0 +1,115 @@
+package io.livemirror.execution.scheduler;
+
+import io.livemirror.execution.scheduler.QueryScheduler.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One call of {@link QueryTask#runParallel}: the calling thread and its helpers take items from a shared counter. */
+final class ParallelLoop {
+    /** Each thread wakes this many more, so that no single thread pays for all the wake-ups. */
+    private static final int HELPER_FAN_OUT = 3;
+
+    private final QueryScheduler scheduler;
+    private final QueryTask task;
+    private final int itemCount;
+    private final Supplier<? extends LoopWorker> workerFactory;
+    private final AtomicInteger nextItemIndex = new AtomicInteger();
+    private final AtomicInteger runningHelperCount = new AtomicInteger();
+    private final List<Request> helperRequests = new ArrayList<>(0);
+    private int requestedHelperCount;
+    private boolean isClosed;
+    private volatile @Nullable Throwable failure;
+
+    ParallelLoop(
+            QueryScheduler scheduler, QueryTask task, int itemCount, Supplier<? extends LoopWorker> workerFactory) {
+        this.scheduler = scheduler;
+        this.task = task;
+        this.itemCount = itemCount;
+        this.workerFactory = workerFactory;
+    }
+
+    void requestHelpers() {
+        for (int count = 0; count < HELPER_FAN_OUT && reserveHelper(); count++) {
+            Request request = scheduler.submitBody(task, this::runHelper);
+            synchronized (this) {
+                helperRequests.add(request);
+            }
+        }
+    }
+
+    void runToCompletion() {
+        processItems();
+        synchronized (this) {
+            isClosed = true;
+            helperRequests.forEach(scheduler::withdrawRequest);
+        }
+        // Helpers use the caller's buffers and pins, so they must end before it returns, even after a cancellation.
+        task.waitIgnoringCancellation(() -> runningHelperCount.get() == 0);
+        switch (failure) {
+            case null -> {}
+            case RuntimeException exception -> throw exception;
+            default -> throw QueryTask.convertFailure(failure);
+        }
+    }
+
+    private synchronized boolean reserveHelper() {
+        int helperLimit = Math.min(scheduler.getSlotCount(), itemCount) - 1;
+        if (isClosed || requestedHelperCount >= helperLimit || nextItemIndex.get() >= itemCount) {
+            return false;
+        }
+        requestedHelperCount++;
+        return true;
+    }
+
+    private void runHelper() {
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            runningHelperCount.incrementAndGet();
+        }
+        try {
+            requestHelpers();
+            processItems();
+        } finally {
+            if (runningHelperCount.decrementAndGet() == 0) {
+                task.signalWaiters();
+            }
+        }
+    }
+
+    private void processItems() {
+        try {
+            LoopWorker worker = null;
+            while (failure == null) {
+                // Yielding before taking an item leaves that item to the threads that still run.
+                task.yieldSlot();
+                int itemIndex = nextItemIndex.getAndIncrement();
+                if (itemIndex >= itemCount) {
+                    break;
+                }
+                if (worker == null) {
+                    worker = workerFactory.get();
+                }
+                worker.processItem(itemIndex);
+            }
+            if (worker != null && failure == null) {
+                worker.finish();
+            }
+        } catch (RuntimeException | Error e) {
+            recordFailure(e);
+        }
+    }
+
+    private void recordFailure(Throwable cause) {
+        synchronized (this) {
+            // An error may have lost rows that the terminating consumer had counted, so it takes precedence.
+            if (failure == null || (failure instanceof EarlyTermination && !(cause instanceof EarlyTermination))) {
+                failure = cause;
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.livemirror.execution.scheduler;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's work on one node: its priority, its cancellation and its threads. Any thread may call {@link #start},
+ * {@link #cancel} and {@link #signalWaiters}; the other methods are for the task's own threads, which must hold no lock.
+ */
+public final class QueryTask {
+    /** A task stays on one thread for this long, because waking helpers costs more than a tiny query does. */
+    private static final long PARALLEL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    private static final long[] LEVEL_END_MILLIS = {3, 50, 1_000, 10_000};
+    private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 50, 200};
+    private static final long[] DEFAULT_DELAY_MILLIS = {2, 60, 100, 200, 400};
+
+    private final QueryScheduler scheduler;
+    private final boolean hasFreshnessLimit;
+    private final AtomicLong runNanos = new AtomicLong();
+    private final List<Thread> waitingThreads = new ArrayList<>();
+    // Only the task's first thread uses this list, before any other exists.
+    private final List<ParallelLoop> serialLoops = new ArrayList<>();
+    private volatile boolean isParallel;
+    private volatile @Nullable LivemirrorException cancellation;
+
+    QueryTask(QueryScheduler scheduler, boolean hasFreshnessLimit) {
+        this.scheduler = scheduler;
+        this.hasFreshnessLimit = hasFreshnessLimit;
+    }
+
+    /** Returns the error that a user sees for a {@code failure} of query code. */
+    public static LivemirrorException convertFailure(Throwable failure) {
+        return switch (failure) {
+            case LivemirrorException error -> error;
+            case StackOverflowError _ ->
+                new LivemirrorException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+            case OutOfMemoryError _ ->
+                new LivemirrorException(SqlState.OUT_OF_MEMORY, "out of memory: " + failure.getMessage(), failure);
+            default -> new LivemirrorException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
+        };
+    }
+
+    /** Runs {@code body} on a query thread, once per task. It runs even if the task is cancelled first. */
+    public void start(Runnable body) {
+        scheduler.submitBody(this, body);
+    }
+
+    /** Makes the task's threads throw {@code cause} when they next yield or wait. The first cause stays. */
+    public void cancel(LivemirrorException cause) {
+        synchronized (waitingThreads) {
+            if (cancellation == null) {
+                cancellation = cause;
+            }
+        }
+        signalWaiters();
+    }
+
+    public boolean hasFreshnessLimit() {
+        return hasFreshnessLimit;
+    }
+
+    public int getParallelism() {
+        return scheduler.getSlotCount();
+    }
+
+    public void throwIfCancelled() {
+        LivemirrorException cause = cancellation;
+        if (cause != null) {
+            throw cause;
+        }
+    }
+
+    /** Accounts for the time used, gives the slot to a more urgent request if there is one, and checks cancellation. */
+    public void yieldSlot() {
+        QueryThread thread = QueryThread.getCurrent();
+        long nowNanos = System.nanoTime();
+        if (nowNanos - thread.accountedNanos >= ACCOUNTING_INTERVAL_NANOS) {
+            long totalNanos = runNanos.addAndGet(nowNanos - thread.accountedNanos);
+            thread.accountedNanos = nowNanos;
+            if (!isParallel && totalNanos >= PARALLEL_THRESHOLD_NANOS) {
+                isParallel = true;
+                serialLoops.forEach(ParallelLoop::requestHelpers);
+                serialLoops.clear();
+            }
+            scheduler.yieldSlotIfRequested(this, thread, nowNanos);
+        }
+        throwIfCancelled();
+    }
+
+    /**
+     * Passes each index below {@code itemCount} to a worker, in ascending order of their start, and returns when all
+     * workers have finished. The calling thread is one worker; idle slots add more. The first failure stops the loop and
+     * is thrown.
+     */
+    public void runParallel(int itemCount, Supplier<? extends LoopWorker> workerFactory) {
+        if (itemCount == 0) {
+            return;
+        }
+        ParallelLoop loop = new ParallelLoop(scheduler, this, itemCount, workerFactory);
+        if (isParallel) {
+            loop.requestHelpers();
+            loop.runToCompletion();
+            return;
+        }
+        serialLoops.add(loop);
+        try {
+            loop.runToCompletion();
+        } finally {
+            serialLoops.remove(loop);
+        }
+    }
+
+    /** Blocks without a slot until {@code condition} holds. Whoever makes it true then calls {@link #signalWaiters}. */
+    public void waitUntil(BooleanSupplier condition) {
+        waitIgnoringCancellation(() -> cancellation != null || condition.getAsBoolean());
+        throwIfCancelled();
+    }
+
+    /** Makes the threads in {@link #waitUntil} check their conditions again. */
+    public void signalWaiters() {
+        synchronized (waitingThreads) {
+            waitingThreads.forEach(LockSupport::unpark);
+        }
+    }
+
+    /** Calls code that may block, without a slot. */
+    public <T> T callBlocking(Supplier<T> blockingCall) {
+        scheduler.releaseSlot();
+        try {
+            return blockingCall.get();
+        } finally {
+            scheduler.acquireSlot(this, QueryThread.getCurrent());
+        }
+    }
+
+    void waitIgnoringCancellation(BooleanSupplier condition) {
+        if (condition.getAsBoolean()) {
+            return;
+        }
+        QueryThread thread = QueryThread.getCurrent();
+        synchronized (waitingThreads) {
+            waitingThreads.add(thread);
+        }
+        scheduler.releaseSlot();
+        try {
+            while (!condition.getAsBoolean()) {
+                LockSupport.park(this);
+            }
+        } finally {
+            synchronized (waitingThreads) {
+                waitingThreads.remove(thread);
+            }
+            scheduler.acquireSlot(this, thread);
+        }
+    }
+
+    /** Returns how long this task's requests may wait behind newer ones. It grows with the time that the task has run. */
+    long getDelayNanos() {
+        long runMillis = TimeUnit.NANOSECONDS.toMillis(runNanos.get());
+        int level = 0;
+        while (level < LEVEL_END_MILLIS.length && runMillis >= LEVEL_END_MILLIS[level]) {
+            level++;
+        }
+        return TimeUnit.MILLISECONDS.toNanos((hasFreshnessLimit ? FRESH_DELAY_MILLIS : DEFAULT_DELAY_MILLIS)[level]);
+    }
+}

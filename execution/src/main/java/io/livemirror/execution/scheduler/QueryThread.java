@@ -1,0 +1,73 @@
+package io.livemirror.execution.scheduler;
+
+import io.livemirror.execution.scheduler.QueryScheduler.Request;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A thread of the {@link QueryScheduler}. It has a low OS priority, so that replay and the log preempt it. */
+final class QueryThread extends Thread {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
+    // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
+    private static final long STACK_BYTES = 8 << 20;
+
+    long sliceStartNanos;
+    long accountedNanos;
+    private final QueryScheduler scheduler;
+    private volatile @Nullable Request grant;
+
+    QueryThread(QueryScheduler scheduler, String name, Request firstRequest) {
+        super(null, null, name, STACK_BYTES, false);
+        this.scheduler = scheduler;
+        grant = firstRequest;
+        setDaemon(true);
+    }
+
+    static QueryThread getCurrent() {
+        return (QueryThread) Thread.currentThread();
+    }
+
+    @Override
+    public void run() {
+        ThreadPriority.lowerCurrentThread();
+        boolean hasRun = runRequest(takeGrant());
+        while (hasRun) {
+            hasRun = runRequest(scheduler.waitForNextRequest(this));
+        }
+    }
+
+    void startTimeSlice() {
+        sliceStartNanos = System.nanoTime();
+        accountedNanos = sliceStartNanos;
+    }
+
+    void grantSlot(Request request) {
+        grant = request;
+        LockSupport.unpark(this);
+    }
+
+    @Nullable
+    Request takeGrant() {
+        Request request = grant;
+        if (request != null) {
+            grant = null;
+        }
+        return request;
+    }
+
+    /** A separate method, so that an idle thread's stack does not keep its last query's data reachable. */
+    private boolean runRequest(@Nullable Request request) {
+        if (request == null) {
+            return false;
+        }
+        startTimeSlice();
+        try {
+            Objects.requireNonNull(request.body).run();
+        } catch (RuntimeException | Error e) {
+            LOGGER.error("query thread {} has an unhandled failure", getName(), e);
+        }
+        return true;
+    }
+}

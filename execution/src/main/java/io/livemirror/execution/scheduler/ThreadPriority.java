@@ -1,0 +1,44 @@
+package io.livemirror.execution.scheduler;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Lowers a thread's OS priority. The JVM ignores {@link Thread#setPriority} on Linux, where nice values are per thread. */
+public final class ThreadPriority {
+    /** Against a thread of normal priority on the same core, this gets about a tenth of the time. */
+    private static final int NICE_VALUE = 10;
+
+    private static final int PRIO_PROCESS = 0;
+    private static final int CALLING_THREAD = 0;
+    private static final @Nullable MethodHandle SET_PRIORITY = findSetPriority();
+
+    private ThreadPriority() {}
+
+    /** Lowers the priority of the calling platform thread for the rest of its life. It has no effect outside Linux. */
+    public static void lowerCurrentThread() {
+        if (SET_PRIORITY == null) {
+            return;
+        }
+        try {
+            // The call fails only if the process already has a lower priority.
+            int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE);
+        } catch (Throwable e) {
+            LoggerFactory.getLogger(ThreadPriority.class).warn("setpriority failed for nice={}", NICE_VALUE, e);
+        }
+    }
+
+    private static @Nullable MethodHandle findSetPriority() {
+        if (!"Linux".equals(System.getProperty("os.name"))) {
+            return null;
+        }
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("setpriority"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    }
+}
