@@ -3,6 +3,7 @@ package io.livemirror.core.vector;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
 import java.nio.charset.StandardCharsets;
@@ -75,7 +76,7 @@ public final class VectorBuilder {
             reserveRows(1);
             values[rowCount++] = unscaledValue;
         } else {
-            appendBytes(encodeNumeric(unscaledValue, valueScale));
+            appendBytes(Numeric.encodeUnscaled(unscaledValue, valueScale));
         }
     }
 
@@ -199,14 +200,10 @@ public final class VectorBuilder {
             if (nulls != null && nulls[rowCount]) {
                 rowCount++;
             } else {
-                appendBytes(encodeNumeric(values[rowCount], scale));
+                appendBytes(Numeric.encodeUnscaled(values[rowCount], scale));
             }
         }
         values = new long[0];
-    }
-
-    private static byte[] encodeNumeric(long unscaledValue, int valueScale) {
-        throw LivemirrorException.createUnsupported("widening numeric %de-%d".formatted(unscaledValue, valueScale));
     }
 
     private boolean[] getNulls() {

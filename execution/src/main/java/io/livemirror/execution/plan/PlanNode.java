@@ -164,8 +164,10 @@ public sealed interface PlanNode {
      * the union on the gateway. If the snapshot has no source, it runs once over none.
      *
      * @param sourceNames restricts the sources, for a predicate on {@code _source}; null for all
+     * @param requiresSingleSource whether {@code input} is only correct for at most one source; more fail the query
      */
-    record Gather(PlanNode input, @Nullable List<String> sourceNames) implements PlanNode {}
+    record Gather(PlanNode input, @Nullable List<String> sourceNames, boolean requiresSingleSource)
+            implements PlanNode {}
 
     /** Below a {@link Gather}: runs {@code input} once on the gateway and gives all its rows to every fragment. */
     record Broadcast(PlanNode input) implements PlanNode {}
