@@ -23,15 +23,17 @@ public final class BlockSelection {
     private int count;
     private boolean hasRowIndexes;
 
-    /** Selects the bits of {@code bitmap} from {@code wordOffset} that belong to the first {@code rowCount} rows. */
-    public void load(long[] bitmap, int wordOffset, int rowCount) {
-        int wordCount = Math.ceilDiv(rowCount, Long.SIZE);
+    /** Selects those rows in {@code [fromRow, toRow)} whose bits are set in {@code bitmap} from {@code wordOffset}. */
+    public void load(long[] bitmap, int wordOffset, int fromRow, int toRow) {
+        int wordCount = Math.ceilDiv(toRow, Long.SIZE);
         System.arraycopy(bitmap, wordOffset, getMutableWords(), 0, wordCount);
-        if (rowCount < EncodedColumn.BLOCK_ROW_COUNT) {
+        if (toRow < EncodedColumn.BLOCK_ROW_COUNT) {
             Arrays.fill(words, wordCount, WORD_COUNT, 0);
-            if (rowCount % Long.SIZE != 0) {
-                words[wordCount - 1] &= (1L << rowCount) - 1;
-            }
+            words[toRow / Long.SIZE] &= (1L << toRow) - 1;
+        }
+        if (fromRow > 0) {
+            Arrays.fill(words, 0, fromRow / Long.SIZE, 0);
+            words[fromRow / Long.SIZE] &= -1L << fromRow;
         }
     }
 

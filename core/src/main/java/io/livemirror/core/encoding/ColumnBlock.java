@@ -1,6 +1,9 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
 
 /** Up to {@link EncodedColumn#BLOCK_ROW_COUNT} consecutive values of a column. Immutable. */
 public sealed interface ColumnBlock permits PackedBlock, DictionaryBlock, BytesBlock, VectorBlock {
@@ -16,14 +19,21 @@ public sealed interface ColumnBlock permits PackedBlock, DictionaryBlock, BytesB
         throw new IllegalStateException(getClass().getSimpleName() + " holds longs, not byte strings");
     }
 
+    default boolean equalsValue(int rowIndex, ColumnVector probe, int probeIndex) {
+        return switch (probe) {
+            case LongVector longs -> getLong(rowIndex) == longs.values()[probeIndex];
+            case BytesVector bytes ->
+                equalsBytes(rowIndex, bytes.data(), bytes.starts()[probeIndex], bytes.lengths()[probeIndex]);
+            case DictionaryVector coded -> equalsValue(rowIndex, coded.dictionary(), coded.codes()[probeIndex]);
+        };
+    }
+
     /** Appends the rows {@code rowIndexes[from..to)} to {@code target}. Bits above the block mask are ignored. */
     void gather(int[] rowIndexes, int from, int to, VectorBuffer target);
 
-    /** Returns the selected rows. The result is valid until the next use of {@code buffer}. */
-    default ColumnVector read(BlockSelection selection, VectorBuffer buffer) {
-        buffer.reset();
-        gather(selection.getRowIndexes(), 0, selection.getCount(), buffer);
-        return buffer.toVector();
+    /** Appends the selected rows to {@code target}. */
+    default void decodeSelected(BlockSelection selection, VectorBuffer target) {
+        gather(selection.getRowIndexes(), 0, selection.getCount(), target);
     }
 
     /** Keeps the selected rows that are null if {@code isNullKept}, and otherwise those that are not. */

@@ -1,7 +1,6 @@
 package io.livemirror.core.encoding;
 
 import io.livemirror.core.vector.BytesVector;
-import io.livemirror.core.vector.ColumnVector;
 
 /** Byte strings as packed indexes into the column's dictionary. */
 public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implements ColumnBlock {
@@ -25,7 +24,7 @@ public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implemen
         int offset = target.getRowCount();
         if (target.acceptsCodes(dictionary)) {
             int[] targetCodes = target.extendCodes(dictionary, to - from);
-            PackedKernels.gatherInts(codes, rowIndexes, from, to, (int) codes.getBase(), targetCodes, offset);
+            PackedKernels.gatherInts(codes, rowIndexes, from, to, targetCodes, offset);
         } else {
             BytesVector values = dictionary.values();
             for (int index = from; index < to; index++) {
@@ -37,11 +36,14 @@ public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implemen
     }
 
     @Override
-    public ColumnVector read(BlockSelection selection, VectorBuffer buffer) {
-        buffer.reset();
-        codes.readDifferences(selection, 0, buffer.extendCodes(dictionary, selection.getCount()));
-        codes.readNulls(selection, buffer);
-        return buffer.toVector();
+    public void decodeSelected(BlockSelection selection, VectorBuffer target) {
+        if (!target.acceptsCodes(dictionary)) {
+            ColumnBlock.super.decodeSelected(selection, target);
+            return;
+        }
+        int offset = target.getRowCount();
+        codes.decodeInts(selection, target.extendCodes(dictionary, selection.getCount()), offset);
+        codes.decodeNulls(selection, target, offset);
     }
 
     @Override

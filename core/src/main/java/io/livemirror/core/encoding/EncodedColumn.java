@@ -4,7 +4,6 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
-import io.livemirror.core.vector.LongVector;
 
 /** One column of a row group, as blocks of {@link #BLOCK_ROW_COUNT} rows. Any number of threads may read it. */
 public interface EncodedColumn {
@@ -44,17 +43,7 @@ public interface EncodedColumn {
 
     /** Returns whether a non-null value has the same representation as the non-null row {@code probeIndex}. */
     default boolean equalsValue(int rowIndex, ColumnVector probe, int probeIndex) {
-        return switch (probe) {
-            case LongVector longs -> getLong(rowIndex) == longs.values()[probeIndex];
-            case BytesVector bytes ->
-                getBlock(rowIndex >>> BLOCK_SHIFT)
-                        .equalsBytes(
-                                rowIndex & BLOCK_MASK,
-                                bytes.data(),
-                                bytes.starts()[probeIndex],
-                                bytes.lengths()[probeIndex]);
-            case DictionaryVector coded -> equalsValue(rowIndex, coded.dictionary(), coded.codes()[probeIndex]);
-        };
+        return getBlock(rowIndex >>> BLOCK_SHIFT).equalsValue(rowIndex & BLOCK_MASK, probe, probeIndex);
     }
 
     /** Appends the rows {@code rowIndexes[from..to)} to {@code target}. Ascending indexes are fastest. */

@@ -33,6 +33,22 @@ final class FilterKernels {
         }
     }
 
+    /** The scalar equivalent of {@link #filterRange}, which reads only the selected rows. */
+    static void filterSparseRange(PackedBlock block, long lower, long upper, long inversion, long[] words) {
+        MemorySegment data = block.data();
+        int offset = block.getValueOffset();
+        int width = block.width();
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            long matches = 0;
+            for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+                int bit = Long.numberOfTrailingZeros(word);
+                long value = PackedKernels.loadDifference(data, offset, width, wordIndex * Long.SIZE + bit);
+                matches |= (Long.compareUnsigned(value - lower, upper - lower) <= 0 ? 1L : 0L) << bit;
+            }
+            words[wordIndex] &= matches ^ inversion;
+        }
+    }
+
     private static void filterBytes(
             MemorySegment data, int offset, int wordCount, byte lower, byte upper, long inversion, long[] words) {
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {

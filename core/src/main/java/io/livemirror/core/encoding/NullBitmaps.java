@@ -21,8 +21,8 @@ final class NullBitmaps {
     }
 
     /** Sets the flags of the selected null rows. It visits only those rows; the other flags must be false. */
-    static void markSelectedNulls(MemorySegment data, int rowCount, long[] words, boolean[] target) {
-        int position = 0;
+    static void markSelectedNulls(MemorySegment data, int rowCount, long[] words, boolean[] target, int offset) {
+        int position = offset;
         for (int wordIndex = 0; wordIndex * Long.SIZE < rowCount; wordIndex++) {
             long word = words[wordIndex];
             long nulls = Long.compress(data.getAtIndex(Layouts.LONG, wordIndex), word);

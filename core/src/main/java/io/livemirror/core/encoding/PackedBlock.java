@@ -1,6 +1,5 @@
 package io.livemirror.core.encoding;
 
-import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -11,7 +10,9 @@ import java.util.Arrays;
 public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnStatistics statistics)
         implements ColumnBlock {
     /** Below this count, loading each selected value is cheaper than compressing every vector of the block. */
-    private static final int MIN_DENSE_COUNT = 256;
+    private static final int MIN_DENSE_COUNT = 160;
+    /** Testing single rows is cheaper than reading the block while they touch a quarter of its cache lines. */
+    private static final int MAX_SPARSE_COUNT_PER_BYTE = 8;
 
     /** Returns the smallest width that holds the values within {@code statistics}. */
     static int computeWidth(ColumnStatistics statistics) {
@@ -66,39 +67,35 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
     }
 
     @Override
-    public ColumnVector read(BlockSelection selection, VectorBuffer buffer) {
-        buffer.reset();
+    public void decodeSelected(BlockSelection selection, VectorBuffer target) {
+        int offset = target.getRowCount();
         int count = selection.getCount();
-        long[] values = buffer.extendLongs(count);
+        long[] values = target.extendLongs(count);
         if (width == 0) {
-            Arrays.fill(values, 0, count, getBase());
+            Arrays.fill(values, offset, offset + count, getBase());
         } else if (isDense(selection)) {
-            PackedKernels.compressLongs(this, selection.getWords(), values);
+            PackedKernels.compressLongs(this, selection.getWords(), values, offset);
         } else {
-            PackedKernels.gatherLongs(this, selection.getRowIndexes(), 0, count, values, 0);
+            PackedKernels.gatherLongs(this, selection.getRowIndexes(), 0, count, values, offset);
         }
-        readNulls(selection, buffer);
-        return buffer.toVector();
+        decodeNulls(selection, target, offset);
     }
 
-    /**
-     * Writes {@code value - origin} of each selected row to {@code target}, which needs {@link
-     * VectorBuffer#PADDING} spare elements. The differences must fit an int. A null row yields the minimum's.
-     */
-    public void readDifferences(BlockSelection selection, long origin, int[] target) {
-        int addend = (int) (getBase() - origin);
+    /** Writes the selected values, which must fit an int, to {@code target} from {@code offset}. */
+    void decodeInts(BlockSelection selection, int[] target, int offset) {
+        int count = selection.getCount();
         if (width == 0) {
-            Arrays.fill(target, 0, selection.getCount(), addend);
-        } else if (width < Long.BYTES && isDense(selection)) {
-            PackedKernels.compressInts(this, selection.getWords(), addend, target);
+            Arrays.fill(target, offset, offset + count, (int) getBase());
+        } else if (isDense(selection)) {
+            PackedKernels.compressInts(this, selection.getWords(), target, offset);
         } else {
-            PackedKernels.gatherInts(this, selection.getRowIndexes(), 0, selection.getCount(), addend, target, 0);
+            PackedKernels.gatherInts(this, selection.getRowIndexes(), 0, count, target, offset);
         }
     }
 
-    void readNulls(BlockSelection selection, VectorBuffer buffer) {
+    void decodeNulls(BlockSelection selection, VectorBuffer target, int offset) {
         if (statistics.hasNulls()) {
-            NullBitmaps.markSelectedNulls(data, rowCount, selection.getWords(), buffer.getMutableNulls());
+            NullBitmaps.markSelectedNulls(data, rowCount, selection.getWords(), target.getMutableNulls(), offset);
         }
     }
 
@@ -124,8 +121,14 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
             return;
         }
         long base = getBase();
-        FilterKernels.filterRange(
-                this, clampedLower - base, clampedUpper - base, isNegated ? -1 : 0, selection.getMutableWords());
+        long inversion = isNegated ? -1 : 0;
+        if (width > 1 && selection.getCount() < MAX_SPARSE_COUNT_PER_BYTE * width) {
+            FilterKernels.filterSparseRange(
+                    this, clampedLower - base, clampedUpper - base, inversion, selection.getMutableWords());
+        } else {
+            FilterKernels.filterRange(
+                    this, clampedLower - base, clampedUpper - base, inversion, selection.getMutableWords());
+        }
     }
 
     /**

@@ -46,8 +46,8 @@ final class PackedKernels {
         }
     }
 
-    static void gatherInts(
-            PackedBlock block, int[] rowIndexes, int from, int to, int base, int[] target, int targetOffset) {
+    static void gatherInts(PackedBlock block, int[] rowIndexes, int from, int to, int[] target, int targetOffset) {
+        int base = (int) block.getBase();
         MemorySegment data = block.data();
         int offset = block.getValueOffset();
         int width = block.width();
@@ -57,31 +57,32 @@ final class PackedKernels {
         }
     }
 
-    static void compressLongs(PackedBlock block, long[] words, long[] target) {
+    static void compressLongs(PackedBlock block, long[] words, long[] target, int targetOffset) {
         MemorySegment data = block.data();
         int offset = block.getValueOffset();
         long base = block.getBase();
         switch (block.width()) {
-            case 1 -> compressBytesToLongs(data, offset, block.rowCount(), words, base, target);
-            case 2 -> compressShortsToLongs(data, offset, block.rowCount(), words, base, target);
-            case 4 -> compressIntsToLongs(data, offset, block.rowCount(), words, base, target);
-            default -> compressLongsToLongs(data, offset, block.rowCount(), words, base, target);
+            case 1 -> compressBytesToLongs(data, offset, block.rowCount(), words, base, target, targetOffset);
+            case 2 -> compressShortsToLongs(data, offset, block.rowCount(), words, base, target, targetOffset);
+            case 4 -> compressIntsToLongs(data, offset, block.rowCount(), words, base, target, targetOffset);
+            default -> compressLongsToLongs(data, offset, block.rowCount(), words, base, target, targetOffset);
         }
     }
 
-    static void compressInts(PackedBlock block, long[] words, int base, int[] target) {
+    static void compressInts(PackedBlock block, long[] words, int[] target, int targetOffset) {
+        int base = (int) block.getBase();
         MemorySegment data = block.data();
         int offset = block.getValueOffset();
         switch (block.width()) {
-            case 1 -> compressBytesToInts(data, offset, block.rowCount(), words, base, target);
-            case 2 -> compressShortsToInts(data, offset, block.rowCount(), words, base, target);
-            default -> compressIntsToInts(data, offset, block.rowCount(), words, base, target);
+            case 1 -> compressBytesToInts(data, offset, block.rowCount(), words, base, target, targetOffset);
+            case 2 -> compressShortsToInts(data, offset, block.rowCount(), words, base, target, targetOffset);
+            default -> compressIntsToInts(data, offset, block.rowCount(), words, base, target, targetOffset);
         }
     }
 
     private static void compressBytesToLongs(
-            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target) {
-        int targetIndex = 0;
+            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target, int targetOffset) {
+        int targetIndex = targetOffset;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex += LONGS.length()) {
             long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFF;
             LongVector values = (LongVector)
@@ -93,8 +94,8 @@ final class PackedKernels {
     }
 
     private static void compressShortsToLongs(
-            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target) {
-        int targetIndex = 0;
+            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target, int targetOffset) {
+        int targetIndex = targetOffset;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex += LONGS.length()) {
             long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFF;
             LongVector values = (LongVector) ShortVector.fromMemorySegment(
@@ -106,8 +107,8 @@ final class PackedKernels {
     }
 
     private static void compressIntsToLongs(
-            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target) {
-        int targetIndex = 0;
+            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target, int targetOffset) {
+        int targetIndex = targetOffset;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex += LONGS.length()) {
             long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFF;
             LongVector values = (LongVector) IntVector.fromMemorySegment(
@@ -119,8 +120,8 @@ final class PackedKernels {
     }
 
     private static void compressLongsToLongs(
-            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target) {
-        int targetIndex = 0;
+            MemorySegment data, int offset, int rowCount, long[] words, long base, long[] target, int targetOffset) {
+        int targetIndex = targetOffset;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex += LONGS.length()) {
             long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFF;
             LongVector values =
@@ -131,8 +132,8 @@ final class PackedKernels {
     }
 
     private static void compressBytesToInts(
-            MemorySegment data, int offset, int rowCount, long[] words, int base, int[] target) {
-        int targetIndex = 0;
+            MemorySegment data, int offset, int rowCount, long[] words, int base, int[] target, int targetOffset) {
+        int targetIndex = targetOffset;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex += INTS.length()) {
             long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFFFF;
             IntVector values = (IntVector)
@@ -144,8 +145,8 @@ final class PackedKernels {
     }
 
     private static void compressShortsToInts(
-            MemorySegment data, int offset, int rowCount, long[] words, int base, int[] target) {
-        int targetIndex = 0;
+            MemorySegment data, int offset, int rowCount, long[] words, int base, int[] target, int targetOffset) {
+        int targetIndex = targetOffset;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex += INTS.length()) {
             long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFFFF;
             IntVector values = (IntVector) ShortVector.fromMemorySegment(
@@ -157,8 +158,8 @@ final class PackedKernels {
     }
 
     private static void compressIntsToInts(
-            MemorySegment data, int offset, int rowCount, long[] words, int base, int[] target) {
-        int targetIndex = 0;
+            MemorySegment data, int offset, int rowCount, long[] words, int base, int[] target, int targetOffset) {
+        int targetIndex = targetOffset;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex += INTS.length()) {
             long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFFFF;
             IntVector values =

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VectorBuffer {
     /** Spare elements after the last row, which kernels that store whole vectors may overwrite. */
-    public static final int PADDING = 16;
+    private static final int PADDING = 16;
 
     private static final int MAX_DATA_SIZE = Integer.MAX_VALUE - (1 << 16);
     private static final int MAX_INHERITED_DATA_SIZE = 1 << 16;
@@ -165,8 +165,9 @@ public final class VectorBuffer {
         return longs;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     boolean acceptsCodes(Dictionary candidate) {
-        return rowCount == 0 || candidate.equals(dictionary);
+        return rowCount == 0 || candidate == dictionary;
     }
 
     /** Adds {@code count} rows and returns the array in which the caller stores their codes. */

@@ -1,0 +1,44 @@
+package io.livemirror.core.encoding;
+
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a column that was stored under an earlier table definition in the current one. */
+public final class ColumnAdapter {
+    private ColumnAdapter() {}
+
+    /**
+     * Returns a column in the stored representation of the type of {@code schema}.
+     *
+     * @param stored the stored column, or null if the {@code rowCount} rows were written before it was added
+     */
+    public static EncodedColumn adaptColumn(@Nullable EncodedColumn stored, ColumnSchema schema, int rowCount) {
+        DataType type = schema.type();
+        if (stored != null) {
+            return hasSameRepresentation(stored.getType(), type) ? stored : new ConvertedColumn(stored, type);
+        }
+        String text = schema.defaultText();
+        if (text == null) {
+            return ConstantColumn.ofNull(type, rowCount);
+        }
+        return type.getPhysicalType() == PhysicalType.LONG
+                ? ConstantColumn.ofLong(type, TextFormat.parseLong(type, text, ZoneOffset.UTC), rowCount)
+                : ConstantColumn.ofBytes(type, TextFormat.parseBytes(type, text, ZoneOffset.UTC), rowCount);
+    }
+
+    private static boolean hasSameRepresentation(DataType storedType, DataType type) {
+        TypeKind storedKind = storedType.kind();
+        TypeKind kind = type.kind();
+        if (storedKind == kind) {
+            return storedType.scale() == type.scale() && storedType.getPhysicalType() == type.getPhysicalType();
+        }
+        return (storedKind.isInteger() && kind.isInteger())
+                || (storedKind.isFloatingPoint() && kind.isFloatingPoint())
+                || (storedKind.isString() && kind.isString());
+    }
+}

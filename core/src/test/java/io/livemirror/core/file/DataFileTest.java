@@ -1,0 +1,123 @@
+package io.livemirror.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.encoding.RandomColumn;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataFileTest {
+    private static final int SECTION_ID = 7;
+    private static final byte[] SECTION = {1, 2, 3, 4, 5};
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 63, 2048, 2049, 7000})
+    void mappedFileHoldsSelectedRowsOfAllSlices(int sliceRowCount, @TempDir Path directory) throws IOException {
+        Random random = new Random(sliceRowCount);
+        int[] selected = IntStream.range(0, sliceRowCount)
+                .filter(row -> sliceRowCount < 3000 || row % 3 != 0)
+                .toArray();
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        DataFileWriter writer = new DataFileWriter(output, 2 * selected.length);
+        List<List<Object>> expected = new ArrayList<>();
+        for (int shape = 0; shape < RandomColumn.SHAPE_COUNT; shape++) {
+            List<ColumnSlice> slices = new ArrayList<>();
+            List<Object> values = new ArrayList<>();
+            for (int sliceIndex = 0; sliceIndex < 2; sliceIndex++) {
+                RandomColumn data = RandomColumn.generate(shape, sliceRowCount, random);
+                slices.add(new ColumnSlice(data.column(), selected, selected.length));
+                Arrays.stream(selected).forEach(row -> values.add(data.values().get(row)));
+            }
+            writer.writeColumn(shape, slices.getFirst().column().getType(), slices);
+            expected.add(values);
+        }
+        writer.writeSection(SECTION_ID, SECTION);
+        assertThat(writer.finish()).isEqualTo(output.size());
+
+        Path path = Files.write(directory.resolve("data"), output.toByteArray());
+        try (Arena arena = Arena.ofShared();
+                FileChannel channel = FileChannel.open(path)) {
+            DataFile file = DataFile.open(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), "data");
+            assertThat(readColumns(file)).isEqualTo(expected);
+            assertThat(file.findColumn(99)).isNull();
+        }
+    }
+
+    /** A damaged byte is either reported or, if it is padding, without effect. */
+    @Test
+    void damagedFileNeverReturnsWrongValues() throws IOException {
+        byte[] content = createSmallFile();
+        List<List<Object>> expected = readColumns(openFile(content));
+        Random random = new Random(1);
+        int reportedCount = 0;
+        for (int round = 0; round < 3000; round++) {
+            byte[] damaged = round % 10 == 0 ? Arrays.copyOf(content, random.nextInt(content.length)) : content.clone();
+            if (round % 10 != 0) {
+                int position = damaged.length - 1 - random.nextInt(random.nextBoolean() ? 600 : damaged.length);
+                damaged[position] ^= (byte) (1 + random.nextInt(255));
+            }
+            try {
+                assertThat(readColumns(openFile(damaged))).isEqualTo(expected);
+            } catch (LivemirrorException e) {
+                assertThat(e.getSqlState()).isIn(SqlState.DATA_CORRUPTED, SqlState.FEATURE_NOT_SUPPORTED);
+                assertThat(e).hasMessageContaining("data file small");
+                reportedCount++;
+            }
+        }
+        assertThat(reportedCount).isGreaterThan(2800);
+    }
+
+    @Test
+    void newerFormatVersionIsRefused() throws IOException {
+        byte[] content = createSmallFile();
+        content[content.length - 2 * Integer.BYTES] = FileFormat.VERSION + 1;
+        assertThatThrownBy(() -> openFile(content)).hasMessageContaining("format version " + (FileFormat.VERSION + 1));
+    }
+
+    private static byte[] createSmallFile() throws IOException {
+        int rowCount = 300;
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        DataFileWriter writer = new DataFileWriter(output, rowCount);
+        for (int shape : new int[] {2, 4, 9, 11, 12}) {
+            RandomColumn data = RandomColumn.generate(shape, rowCount, new Random(shape));
+            int[] rowIndexes = IntStream.range(0, rowCount).toArray();
+            writer.writeColumn(shape, data.type(), List.of(new ColumnSlice(data.column(), rowIndexes, rowCount)));
+        }
+        writer.writeSection(SECTION_ID, SECTION);
+        writer.finish();
+        return output.toByteArray();
+    }
+
+    private static DataFile openFile(byte[] content) {
+        return DataFile.open(MemorySegment.ofArray(content), "small");
+    }
+
+    private static List<List<Object>> readColumns(DataFile file) {
+        assertThat(file.readSection(SECTION_ID).toArray(Layouts.BYTE)).isEqualTo(SECTION);
+        List<List<Object>> columns = new ArrayList<>();
+        for (int columnId : file.listColumnIds()) {
+            EncodedColumn column = file.findColumn(columnId);
+            columns.add(RandomColumn.decodeAll(column));
+        }
+        return columns;
+    }
+}
