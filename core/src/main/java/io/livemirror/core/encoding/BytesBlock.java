@@ -71,8 +71,8 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
 
     private void copySpan(int[] rowIndexes, int from, int to, int spanStart, int spanLength, VectorBuffer target) {
         int targetIndex = target.getRowCount();
-        int targetStart = target.getDataSize();
         BytesVector arrays = target.extendBytes(to - from, spanLength);
+        int targetStart = target.getDataSize() - spanLength;
         MemorySegment.copy(data, Layouts.BYTE, getPrefixOffset() + spanStart, arrays.data(), targetStart, spanLength);
         for (int index = from; index < to; index++, targetIndex++) {
             int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;
@@ -89,8 +89,8 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
             byteCount += getSuffixStart(rowIndex + 1) - getSuffixStart(rowIndex);
         }
         int targetIndex = target.getRowCount();
-        int targetStart = target.getDataSize();
         BytesVector arrays = target.extendBytes(to - from, byteCount);
+        int targetStart = target.getDataSize() - (int) byteCount;
         long prefixOffset = getPrefixOffset();
         for (int index = from; index < to; index++, targetIndex++) {
             int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;

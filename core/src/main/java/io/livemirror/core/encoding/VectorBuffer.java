@@ -181,7 +181,10 @@ public final class VectorBuffer {
         return codes;
     }
 
-    /** Adds {@code count} rows and {@code byteCount} bytes, and returns the arrays in which the caller stores them. */
+    /**
+     * Adds {@code count} rows and {@code byteCount} bytes, and returns the arrays in which the caller stores them. The
+     * data size can grow by more, because earlier dictionary codes become bytes.
+     */
     BytesVector extendBytes(int count, long byteCount) {
         reserveBytes(count, byteCount);
         rowCount += count;
