@@ -1,0 +1,123 @@
+package io.livemirror.client;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.ingest.IngestCodec;
+import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.transport.Connectors;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens authenticated connections to ingest ports, and knows the nodes' addresses. */
+final class Connector {
+    /** The callbacks of one connection, on its event loop. */
+    interface ConnectionListener {
+        void onMessage(Channel connection, IngestMessage message);
+
+        /** Called exactly once, also if the connection never opened. */
+        void onClosed(String cause);
+    }
+
+    private final ClientOptions options;
+    private final @Nullable SslContext tls;
+    private final CopyOnWriteArrayList<String> servers;
+
+    Connector(ClientOptions options) {
+        this.options = options;
+        tls = options.trustedCertificates() == null ? null : createTls(options.trustedCertificates());
+        servers = new CopyOnWriteArrayList<>(options.servers());
+    }
+
+    List<String> getServers() {
+        return servers;
+    }
+
+    void addServers(List<String> addresses) {
+        servers.addAllAbsent(addresses);
+    }
+
+    /** Connects and sends the request. The connection closes if the node is silent for {@code timeoutMillis}. */
+    Channel connect(
+            EventLoop eventLoop,
+            String server,
+            @Nullable String sourceName,
+            boolean opensStream,
+            int timeoutMillis,
+            ConnectionListener listener) {
+        Handler handler = new Handler(listener);
+        ChannelFuture attempt = Connectors.connect(
+                eventLoop,
+                ServerAddresses.parse(server),
+                tls,
+                timeoutMillis,
+                new ReadTimeoutHandler(timeoutMillis, TimeUnit.MILLISECONDS),
+                IngestCodec.createForClient(),
+                handler);
+        Channel connection = attempt.channel();
+        var _ = attempt.addListener(_ -> {
+            if (!attempt.isSuccess()) {
+                listener.onClosed(server + ": " + describeError(attempt.cause()));
+                return;
+            }
+            var _ = connection.closeFuture().addListener(_ -> listener.onClosed(server + ": " + handler.closeCause));
+            var _ = connection.writeAndFlush(new IngestMessage.Request(
+                    IngestMessage.PROTOCOL_VERSION, options.user(), options.password(), sourceName, opensStream));
+        });
+        return connection;
+    }
+
+    private static SslContext createTls(Path trustedCertificates) {
+        try {
+            return SslContextBuilder.forClient()
+                    .trustManager(trustedCertificates.toFile())
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new LivemirrorException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "cannot read certificates from %s: %s".formatted(trustedCertificates, describeError(e)),
+                    e);
+        }
+    }
+
+    private static String describeError(Throwable error) {
+        if (error instanceof ReadTimeoutException) {
+            return "no response";
+        }
+        return error.getCause() == null ? String.valueOf(error.getMessage()) : describeError(error.getCause());
+    }
+
+    private static final class Handler extends SimpleChannelInboundHandler<IngestMessage> {
+        private final ConnectionListener listener;
+        private String closeCause = "the connection was closed (is it an ingest port, and does it require TLS?)";
+
+        Handler(ConnectionListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, IngestMessage message) {
+            if (context.channel().isOpen()) {
+                listener.onMessage(context.channel(), message);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            closeCause = describeError(error);
+            var _ = context.close();
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.livemirror.client;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches of one source that are not saved yet, in order: acknowledged, then in flight, then unsent. An acknowledged
+ * batch stays only if it ends inside a transaction; those move to a temporary file when memory is full, so a transaction
+ * can be larger than memory. Not thread-safe.
+ */
+final class ResendBuffer {
+    private static final class Entry {
+        final long lastSequence;
+        final int length;
+        byte @Nullable [] bytes;
+        long spillOffset;
+
+        Entry(long lastSequence, byte[] bytes) {
+            this.lastSequence = lastSequence;
+            this.length = bytes.length;
+            this.bytes = bytes;
+        }
+    }
+
+    private final Deque<Entry> acknowledged = new ArrayDeque<>();
+    private final Deque<Entry> inFlight = new ArrayDeque<>();
+    private final Deque<Entry> unsent = new ArrayDeque<>();
+    private @Nullable FileChannel spillFile;
+    private int spilledCount;
+    private long memoryBytes;
+    private long inFlightBytes;
+    private long acknowledgedBatchCount;
+
+    void add(long lastSequence, byte[] encodedBatch) {
+        unsent.add(new Entry(lastSequence, encodedBatch));
+        memoryBytes += encodedBatch.length;
+    }
+
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    boolean isFullyAcknowledged() {
+        return inFlight.isEmpty() && unsent.isEmpty();
+    }
+
+    /** Returns the next batch to send, or null if there is none or {@code windowBytes} are in flight. */
+    byte @Nullable [] pollUnsent(long windowBytes) {
+        if (unsent.isEmpty() || inFlightBytes >= windowBytes) {
+            return null;
+        }
+        Entry entry = unsent.remove();
+        inFlight.add(entry);
+        inFlightBytes += entry.length;
+        return entry.bytes == null ? readSpilled(entry) : entry.bytes;
+    }
+
+    /** Discards the batches that the current connection has acknowledged and {@code savedSequence} covers. */
+    void acknowledge(long savedBatchCount, long savedSequence) {
+        for (; acknowledgedBatchCount < savedBatchCount && !inFlight.isEmpty(); acknowledgedBatchCount++) {
+            inFlightBytes -= inFlight.element().length;
+            acknowledged.add(inFlight.remove());
+        }
+        while (!acknowledged.isEmpty() && acknowledged.element().lastSequence <= savedSequence) {
+            Entry entry = acknowledged.remove();
+            if (entry.bytes != null) {
+                memoryBytes -= entry.length;
+            } else if (--spilledCount == 0) {
+                closeSpillFile();
+            }
+        }
+    }
+
+    /** Makes every batch unsent, for a new connection. */
+    void rewind() {
+        inFlight.reversed().forEach(unsent::addFirst);
+        acknowledged.reversed().forEach(unsent::addFirst);
+        inFlight.clear();
+        acknowledged.clear();
+        inFlightBytes = 0;
+        acknowledgedBatchCount = 0;
+    }
+
+    /** Moves the acknowledged batches from memory to the temporary file. */
+    void spillAcknowledged() {
+        try {
+            for (Entry entry : acknowledged.reversed()) {
+                if (entry.bytes == null) {
+                    return;
+                }
+                FileChannel file = openSpillFile();
+                entry.spillOffset = file.size();
+                for (ByteBuffer buffer = ByteBuffer.wrap(entry.bytes); buffer.hasRemaining(); ) {
+                    file.write(buffer, entry.spillOffset + buffer.position());
+                }
+                entry.bytes = null;
+                memoryBytes -= entry.length;
+                spilledCount++;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write a large transaction to a temporary file", e);
+        }
+    }
+
+    void clear() {
+        rewind();
+        unsent.clear();
+        memoryBytes = 0;
+        spilledCount = 0;
+        closeSpillFile();
+    }
+
+    private byte[] readSpilled(Entry entry) {
+        ByteBuffer buffer = ByteBuffer.allocate(entry.length);
+        try {
+            while (buffer.hasRemaining()) {
+                if (openSpillFile().read(buffer, entry.spillOffset + buffer.position()) < 0) {
+                    throw new IOException("the file is truncated");
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read a large transaction from its temporary file", e);
+        }
+        return buffer.array();
+    }
+
+    private FileChannel openSpillFile() throws IOException {
+        if (spillFile == null) {
+            spillFile = FileChannel.open(
+                    Files.createTempFile("livemirror-transaction", ".tmp"),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+        }
+        return spillFile;
+    }
+
+    private void closeSpillFile() {
+        try (FileChannel _ = spillFile) {
+            spillFile = null;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot close the temporary file of a large transaction", e);
+        }
+    }
+}

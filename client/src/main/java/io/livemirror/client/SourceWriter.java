@@ -1,0 +1,50 @@
+package io.livemirror.client;
+
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import java.time.Duration;
+
+/**
+ * Sends one source's change log. It keeps each batch until it is saved, and resends it after a failover. A call that
+ * emits a batch blocks while {@link ClientOptions#maxBufferedBytes} are unsaved, and throws a
+ * {@code LivemirrorException} once the cluster has rejected a batch. One thread at a time writes; any thread may call
+ * the getters.
+ */
+public final class SourceWriter extends ChangeBatchBuilder implements AutoCloseable {
+    private final SourceSender sender;
+
+    SourceWriter(SourceSender sender) {
+        super(sender.getSavedSequence(), sender::enqueue);
+        this.sender = sender;
+    }
+
+    public long getSavedSequence() {
+        return sender.getSavedSequence();
+    }
+
+    /** Returns the saved watermark in microseconds, or {@link Long#MIN_VALUE} before the first one. */
+    public long getWatermark() {
+        return sender.getWatermark();
+    }
+
+    /** Returns false if the next batch would block. */
+    public boolean isWritable() {
+        return sender.isWritable();
+    }
+
+    /** Flushes, and waits until every committed transaction and heartbeat is saved. Returns false on a timeout. */
+    public boolean awaitSaved(Duration timeout) {
+        flush();
+        return sender.awaitAcknowledged(timeout);
+    }
+
+    /** Disconnects without waiting; call {@link #awaitSaved} first. */
+    @Override
+    public void close() {
+        sender.close();
+    }
+
+    @Override
+    protected void abandonEmittedFragments() {
+        sender.abandonOpenTransaction();
+    }
+}

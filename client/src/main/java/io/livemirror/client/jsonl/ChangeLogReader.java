@@ -1,0 +1,161 @@
+package io.livemirror.client.jsonl;
+
+import static io.livemirror.client.jsonl.ChangeRecord.createInvalid;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import io.livemirror.protocol.change.ChangeRow;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a JSON Lines change log to a batch builder, flushing whenever the input pauses. */
+public final class ChangeLogReader {
+    private final ChangeBatchBuilder writer;
+    private final Supplier<List<TableSchema>> tableSupplier;
+    private final Map<String, RowParser> tables = new HashMap<>();
+    private List<TableSchema> schemas = List.of();
+    private long beginLineNumber;
+    private long openTimestamp;
+    private @Nullable Long lastCommitTimestamp;
+
+    /** Creates a reader that calls {@code tableSupplier} again when a record does not match the definitions it has. */
+    public ChangeLogReader(ChangeBatchBuilder writer, Supplier<List<TableSchema>> tableSupplier) {
+        this.writer = writer;
+        this.tableSupplier = tableSupplier;
+    }
+
+    /**
+     * Copies all of {@code input}, then adds a heartbeat for the last commit. At an invalid record it discards that
+     * transaction, adds the same heartbeat and throws an error that names the line.
+     */
+    public void copyRecords(InputStream input) throws IOException {
+        try {
+            copyLines(new LineReader(input, writer::flush));
+        } finally {
+            if (writer.isInTransaction()) {
+                writer.rollback();
+            }
+            if (lastCommitTimestamp != null) {
+                writer.heartbeat(lastCommitTimestamp);
+            }
+        }
+    }
+
+    private void copyLines(LineReader line) throws IOException {
+        try {
+            while (line.advance()) {
+                ChangeRecord parsed = parseLine(line);
+                if (parsed != null) {
+                    applyRecord(parsed, line.getLineNumber());
+                }
+            }
+        } catch (JsonProcessingException e) {
+            throw addLineNumber(line, createInvalid(describeJsonError(e.getOriginalMessage())));
+        } catch (CharConversionException e) {
+            throw addLineNumber(line, createInvalid(describeJsonError(String.valueOf(e.getMessage()))));
+        } catch (LivemirrorException e) {
+            throw addLineNumber(line, e);
+        }
+        if (writer.isInTransaction()) {
+            throw createInvalid("the input ends inside the transaction that begins on line " + beginLineNumber);
+        }
+    }
+
+    private static String describeJsonError(String cause) {
+        return "invalid JSON (a change log is UTF-8, with one object on each line): "
+                + cause.replaceAll("(?s)\\s*\\(start marker at.*", "");
+    }
+
+    private static LivemirrorException addLineNumber(LineReader line, LivemirrorException error) {
+        return new LivemirrorException(
+                error.getSqlState(), "line %d: %s".formatted(line.getLineNumber(), error.getMessage()), error);
+    }
+
+    private @Nullable ChangeRecord parseLine(LineReader line) throws IOException {
+        try {
+            return ChangeRecord.parse(line, this::findTable);
+        } catch (LivemirrorException e) {
+            List<TableSchema> currentSchemas = tableSupplier.get();
+            if (currentSchemas.equals(schemas)) {
+                throw e;
+            }
+            schemas = currentSchemas;
+            tables.clear();
+            for (TableSchema schema : schemas) {
+                RowParser table = new RowParser(schema);
+                tables.put(schema.formatName(), table);
+                tables.put(schema.schemaName() + "." + schema.name(), table);
+            }
+            return ChangeRecord.parse(line, this::findTable);
+        }
+    }
+
+    private RowParser findTable(String name) {
+        RowParser table = tables.get(name);
+        if (table == null) {
+            table = tables.get(name.toLowerCase(Locale.ROOT));
+        }
+        if (table == null) {
+            throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name));
+        }
+        return table;
+    }
+
+    private void applyRecord(ChangeRecord parsed, long lineNumber) {
+        String operation = requireField(parsed.operation, "op");
+        switch (operation) {
+            case "begin" -> {
+                long commitTimestamp = requireField(parsed.commitTimestamp, "commit_timestamp");
+                writer.beginTransaction(requireField(parsed.sequence, "sequence"), commitTimestamp);
+                openTimestamp = commitTimestamp;
+                beginLineNumber = lineNumber;
+            }
+            case "insert" -> writer.insert(requireRow(parsed));
+            case "update" -> writer.update(parsed.hasKey ? requireKey(parsed) : requireRow(parsed), requireRow(parsed));
+            case "delete" -> writer.delete(requireKey(parsed));
+            case "truncate" -> writer.truncate(requireTable(parsed).getSchema());
+            case "load_begin" -> writer.beginLoad(requireTable(parsed).getSchema());
+            case "load_end" -> writer.endLoad(requireTable(parsed).getSchema());
+            case "commit" -> {
+                writer.commit();
+                lastCommitTimestamp = openTimestamp;
+            }
+            case "heartbeat" -> writer.heartbeat(requireField(parsed.timestamp, "timestamp"));
+            default ->
+                throw createInvalid(
+                        "op \"%s\" is unknown; expected begin, insert, update, delete, truncate, load_begin, load_end, commit or heartbeat"
+                                .formatted(operation));
+        }
+    }
+
+    private static RowParser requireTable(ChangeRecord parsed) {
+        return requireField(parsed.table, "table");
+    }
+
+    private static ChangeRow requireRow(ChangeRecord parsed) {
+        RowParser table = requireTable(parsed);
+        return requireField(parsed.hasRow ? table.row : null, "row");
+    }
+
+    private static ChangeRow requireKey(ChangeRecord parsed) {
+        RowParser table = requireTable(parsed);
+        return requireField(parsed.hasKey ? table.key : null, "key");
+    }
+
+    private static <T> T requireField(@Nullable T value, String name) {
+        if (value == null) {
+            throw createInvalid("field \"%s\" is missing".formatted(name));
+        }
+        return value;
+    }
+}

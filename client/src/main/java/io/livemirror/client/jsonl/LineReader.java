@@ -1,0 +1,89 @@
+package io.livemirror.client.jsonl;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/** Splits a stream into lines of bytes without decoding or copying them. */
+final class LineReader {
+    static final int MAX_LINE_BYTES = 128 << 20;
+
+    private final InputStream input;
+    private final Runnable idleListener;
+    private byte[] buffer = new byte[1 << 18];
+    private int lineStart;
+    private int lineEnd;
+    private int nextStart;
+    private int limit;
+    private long lineNumber;
+
+    /** Creates a reader that calls {@code idleListener} before a read that may block. */
+    LineReader(InputStream input, Runnable idleListener) {
+        this.input = input;
+        this.idleListener = idleListener;
+    }
+
+    /** Moves to the next line, and returns false at the end of the input. */
+    boolean advance() throws IOException {
+        lineNumber++;
+        int scannedLength = 0;
+        while (true) {
+            for (int index = nextStart + scannedLength; index < limit; index++) {
+                if (buffer[index] == '\n') {
+                    selectLine(index, index + 1);
+                    return true;
+                }
+            }
+            scannedLength = limit - nextStart;
+            if (!fillBuffer()) {
+                selectLine(limit, limit);
+                return scannedLength > 0;
+            }
+        }
+    }
+
+    byte[] getBuffer() {
+        return buffer;
+    }
+
+    int getStart() {
+        return lineStart;
+    }
+
+    int getLength() {
+        return lineEnd - lineStart;
+    }
+
+    long getLineNumber() {
+        return lineNumber;
+    }
+
+    private void selectLine(int end, int followingStart) {
+        lineStart = nextStart;
+        lineEnd = end;
+        nextStart = followingStart;
+    }
+
+    private boolean fillBuffer() throws IOException {
+        if (nextStart > 0) {
+            System.arraycopy(buffer, nextStart, buffer, 0, limit - nextStart);
+            limit -= nextStart;
+            nextStart = 0;
+        }
+        if (limit == MAX_LINE_BYTES) {
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "the line is longer than %d bytes".formatted(MAX_LINE_BYTES));
+        }
+        if (limit == buffer.length) {
+            buffer = Arrays.copyOf(buffer, 2 * limit);
+        }
+        if (input.available() == 0) {
+            idleListener.run();
+        }
+        int readCount = input.read(buffer, limit, buffer.length - limit);
+        limit += Math.max(readCount, 0);
+        return readCount >= 0;
+    }
+}

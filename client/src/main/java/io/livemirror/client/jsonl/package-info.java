@@ -1,0 +1,5 @@
+/** The JSON Lines change log. */
+@NullMarked
+package io.livemirror.client.jsonl;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,125 @@
+package io.livemirror.protocol.change;
+
+import static io.livemirror.protocol.change.BatchOutput.LONG_VIEW;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/** Reads what {@link BatchOutput} wrote. The input is untrusted, so reads and allocations are bounded. */
+final class BatchInput {
+    private static final LZ4SafeDecompressor DECOMPRESSOR =
+            LZ4Factory.fastestInstance().safeDecompressor();
+
+    private final byte[] bytes;
+    private final int limit;
+    private int position;
+    private long allocationBudget = 2L * ChangeBatchCodec.MAX_BATCH_BYTES;
+
+    BatchInput(ByteBuffer buffer) {
+        if (buffer.hasArray()) {
+            bytes = buffer.array();
+            position = buffer.arrayOffset() + buffer.position();
+        } else {
+            bytes = new byte[buffer.remaining()];
+            buffer.get(buffer.position(), bytes);
+        }
+        limit = position + buffer.remaining() - BatchOutput.PADDING_BYTES;
+    }
+
+    static LivemirrorException createMalformed(String cause) {
+        return new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "malformed change batch: " + cause);
+    }
+
+    long readUnsigned() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = bytes[advance(1)];
+            value |= (long) (next & 0x7F) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw createMalformed("an integer has more than 64 bits");
+    }
+
+    long readSigned() {
+        long value = readUnsigned();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    int readBounded(String name, int maximum) {
+        long value = readUnsigned();
+        if (value < 0 || value > maximum) {
+            throw createMalformed("%s=%d is outside [0, %d]".formatted(name, value, maximum));
+        }
+        return (int) value;
+    }
+
+    long[] readPacked(int count) {
+        chargeAllocation((long) count * Long.BYTES);
+        long[] values = new long[count];
+        if (count == 0) {
+            return values;
+        }
+        long minimum = readSigned();
+        int bitWidth = readBounded("bitWidth", Long.SIZE);
+        if (bitWidth == 0) {
+            Arrays.fill(values, minimum);
+            return values;
+        }
+        int start = advance((count * bitWidth + 7) / 8);
+        long mask = -1L >>> (Long.SIZE - bitWidth);
+        byte[] source = bytes;
+        for (int index = 0, bitOffset = 0; index < count; index++, bitOffset += bitWidth) {
+            long word = (long) LONG_VIEW.get(source, start + (bitOffset >>> 3));
+            values[index] = minimum + ((word >>> (bitOffset & 7)) & mask);
+        }
+        return values;
+    }
+
+    byte[] readCompressed(long length) {
+        chargeAllocation(length);
+        int compressedLength = readBounded("compressedLength", ChangeBatchCodec.MAX_BATCH_BYTES);
+        if (compressedLength == 0) {
+            int start = advance((int) length);
+            return Arrays.copyOfRange(bytes, start, position);
+        }
+        byte[] data = new byte[(int) length];
+        try {
+            int actualLength = DECOMPRESSOR.decompress(bytes, advance(compressedLength), compressedLength, data, 0);
+            if (actualLength != length) {
+                throw createMalformed("a column has %d bytes instead of %d".formatted(actualLength, length));
+            }
+        } catch (LZ4Exception e) {
+            throw createMalformed(String.valueOf(e.getMessage()));
+        }
+        return data;
+    }
+
+    void checkEnd() {
+        if (position != limit) {
+            throw createMalformed("%d bytes follow its last table".formatted(limit - position));
+        }
+    }
+
+    private void chargeAllocation(long byteCount) {
+        allocationBudget -= byteCount;
+        if (allocationBudget < 0) {
+            throw createMalformed("it decodes to more than %d bytes".formatted(2L * ChangeBatchCodec.MAX_BATCH_BYTES));
+        }
+    }
+
+    /** Returns the position of the next {@code byteCount} bytes, and moves past them. */
+    private int advance(int byteCount) {
+        if (byteCount > limit - position) {
+            throw createMalformed("it is truncated");
+        }
+        position += byteCount;
+        return position - byteCount;
+    }
+}

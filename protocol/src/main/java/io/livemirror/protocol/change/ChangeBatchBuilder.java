@@ -1,0 +1,223 @@
+package io.livemirror.protocol.change;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Encodes one source's transactions as batches. It emits a batch when it is full, at a heartbeat, at a jump in the
+ * sequence and on {@link #flush}. A change that throws adds nothing. Not thread-safe.
+ */
+public class ChangeBatchBuilder {
+    /** Receives each batch with the header that it encodes. */
+    @FunctionalInterface
+    public interface BatchConsumer {
+        void acceptBatch(BatchHeader header, byte[] encodedBatch);
+    }
+
+    /** The largest row, with 8 bytes of overhead per column. */
+    public static final int MAX_ROW_BYTES = 30 << 20;
+
+    /** Above this decoded size, a batch ends with the current transaction. */
+    private static final int TARGET_BATCH_BYTES = 512 << 10;
+    /** Above this decoded size, a batch ends inside the current transaction. */
+    private static final int SPLIT_BATCH_BYTES = 2 * TARGET_BATCH_BYTES;
+
+    private final BatchConsumer consumer;
+    private final BatchOutput output = new BatchOutput();
+    private final Int2ObjectHashMap<TableBuffer> tablesById = new Int2ObjectHashMap<>();
+    private final List<TableBuffer> changedTables = new ArrayList<>();
+    private long[] commitTimestamps = new long[64];
+    private int transactionCount;
+    private long firstSequence;
+    private int fragmentIndex;
+    private int decodedBytes;
+    private boolean isInTransaction;
+    private boolean hasUnflushedRecords;
+
+    /** Creates a builder whose heartbeats cover {@code coveredSequence} until a transaction begins. */
+    public ChangeBatchBuilder(long coveredSequence, BatchConsumer consumer) {
+        this.consumer = consumer;
+        firstSequence = coveredSequence + 1;
+    }
+
+    public final boolean isInTransaction() {
+        return isInTransaction;
+    }
+
+    public final void beginTransaction(long sequence, long commitTimestampMicros) {
+        checkInTransaction(false, "begin");
+        if (sequence < 1) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE, "sequence=%d is not positive".formatted(sequence));
+        }
+        if (sequence != firstSequence + transactionCount) {
+            flush();
+            firstSequence = sequence;
+        }
+        if (transactionCount == commitTimestamps.length) {
+            commitTimestamps = Arrays.copyOf(commitTimestamps, 2 * transactionCount);
+        }
+        commitTimestamps[transactionCount++] = commitTimestampMicros;
+        decodedBytes += 2 * Long.BYTES;
+        isInTransaction = true;
+    }
+
+    public final void insert(ChangeRow row) {
+        TableBuffer table = prepareTable(row.getSchema());
+        finishChange(table, table.appendInsert(row, transactionCount - 1));
+    }
+
+    /** Updates the row whose key is in {@code row}. Omitted columns keep their values. */
+    public final void update(ChangeRow row) {
+        update(row, row);
+    }
+
+    /** Updates the row with the key columns of {@code key}; {@code row} may change them. */
+    public final void update(ChangeRow key, ChangeRow row) {
+        if (key.getSchema().id() != row.getSchema().id()
+                || key.getSchema().version() != row.getSchema().version()) {
+            throw new IllegalArgumentException("key and row have different table definitions");
+        }
+        TableBuffer table = prepareTable(row.getSchema());
+        finishChange(table, table.appendUpdate(key, row, transactionCount - 1));
+    }
+
+    public final void delete(ChangeRow key) {
+        TableBuffer table = prepareTable(key.getSchema());
+        finishChange(table, table.appendDelete(key, transactionCount - 1));
+    }
+
+    /** Deletes this source's rows of {@code table}. */
+    public final void truncate(TableSchema table) {
+        appendOperation(table, Operation.TRUNCATE);
+    }
+
+    /** Truncates {@code table}, and makes queries on it fail until {@link #endLoad} commits. */
+    public final void beginLoad(TableSchema table) {
+        appendOperation(table, Operation.LOAD_BEGIN);
+    }
+
+    public final void endLoad(TableSchema table) {
+        appendOperation(table, Operation.LOAD_END);
+    }
+
+    public final void commit() {
+        checkInTransaction(true, "commit");
+        isInTransaction = false;
+        hasUnflushedRecords = true;
+        if (decodedBytes >= TARGET_BATCH_BYTES) {
+            flush();
+        }
+    }
+
+    /** Discards the open transaction. */
+    public final void rollback() {
+        checkInTransaction(true, "rollback");
+        isInTransaction = false;
+        transactionCount--;
+        changedTables.forEach(table -> table.removeTransaction(transactionCount));
+        changedTables.removeIf(TableBuffer::isEmpty);
+        if (transactionCount == 0) {
+            hasUnflushedRecords = false;
+            decodedBytes = 0;
+            if (fragmentIndex > 0) {
+                fragmentIndex = 0;
+                abandonEmittedFragments();
+            }
+        }
+    }
+
+    /** States that every transaction at or below {@code timestampMicros} has been added, and flushes. */
+    public final void heartbeat(long timestampMicros) {
+        checkInTransaction(false, "heartbeat");
+        emitBatch(timestampMicros);
+    }
+
+    /** Emits everything added so far, including the start of an open transaction. */
+    public final void flush() {
+        if (hasUnflushedRecords) {
+            emitBatch(BatchHeader.NO_HEARTBEAT);
+        }
+    }
+
+    /** Called when a rollback discards a transaction of which a part was emitted. */
+    protected void abandonEmittedFragments() {}
+
+    private void appendOperation(TableSchema schema, byte operation) {
+        TableBuffer table = prepareTable(schema);
+        finishChange(table, table.appendOperation(operation, transactionCount - 1));
+    }
+
+    private TableBuffer prepareTable(TableSchema schema) {
+        checkInTransaction(true, "a change");
+        TableBuffer table = tablesById.get(schema.id());
+        if (table == null || table.getSchema().version() != schema.version()) {
+            if (table != null && !table.isEmpty()) {
+                flush();
+            }
+            table = new TableBuffer(schema);
+            tablesById.put(schema.id(), table);
+        }
+        return table;
+    }
+
+    private void finishChange(TableBuffer table, int changeBytes) {
+        if (changeBytes > MAX_ROW_BYTES) {
+            table.removeLastChange();
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "table \"%s\": a row of %d bytes exceeds the limit of %d"
+                            .formatted(table.getSchema().formatName(), changeBytes, MAX_ROW_BYTES));
+        }
+        if (table.getChangeCount() == 1) {
+            changedTables.add(table);
+        }
+        hasUnflushedRecords = true;
+        decodedBytes += changeBytes;
+        if (decodedBytes >= SPLIT_BATCH_BYTES) {
+            flush();
+        }
+    }
+
+    private void emitBatch(long heartbeatTimestamp) {
+        BatchHeader header = new BatchHeader(
+                firstSequence,
+                fragmentIndex,
+                isInTransaction,
+                Arrays.copyOf(commitTimestamps, transactionCount),
+                heartbeatTimestamp);
+        ChangeBatchCodec.writeHeader(header, output);
+        output.writeUnsigned(changedTables.size());
+        changedTables.forEach(table -> table.drainTo(output));
+        changedTables.clear();
+        if (isInTransaction) {
+            fragmentIndex = transactionCount == 1 ? fragmentIndex + 1 : 1;
+            commitTimestamps[0] = commitTimestamps[transactionCount - 1];
+            firstSequence += transactionCount - 1;
+            transactionCount = 1;
+        } else {
+            fragmentIndex = 0;
+            firstSequence += transactionCount;
+            transactionCount = 0;
+        }
+        decodedBytes = 0;
+        hasUnflushedRecords = false;
+        consumer.acceptBatch(header, output.finish());
+    }
+
+    private void checkInTransaction(boolean expected, String recordName) {
+        if (isInTransaction != expected) {
+            throw new LivemirrorException(
+                    expected ? SqlState.NO_ACTIVE_SQL_TRANSACTION : SqlState.ACTIVE_SQL_TRANSACTION,
+                    expected
+                            ? recordName + " is outside a transaction"
+                            : "%s is inside the transaction with sequence %d, which has no commit"
+                                    .formatted(recordName, firstSequence + transactionCount - 1));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.livemirror.protocol.change;
+
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TextFormat;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * The values of one row or key, by column index. Reusable: a change copies them. A column starts as omitted, which means
+ * its default in an insert and its current value in an update.
+ */
+public final class ChangeRow {
+    static final byte PRESENT = 0;
+    static final byte NULL = 1;
+    static final byte OMITTED = 2;
+
+    private static final byte[] NO_BYTES = new byte[0];
+
+    private final TableSchema schema;
+    private final boolean[] isLongColumn;
+    final byte[] states;
+    /** The value of a LONG column, or the length of a BYTES column's value. */
+    final long[] values;
+
+    final byte[][] arrays;
+    final int[] starts;
+
+    public ChangeRow(TableSchema schema) {
+        this.schema = schema;
+        int columnCount = schema.columns().size();
+        isLongColumn = new boolean[columnCount];
+        for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+            isLongColumn[columnIndex] = getType(columnIndex).getPhysicalType() == PhysicalType.LONG;
+        }
+        states = new byte[columnCount];
+        values = new long[columnCount];
+        arrays = new byte[columnCount][];
+        starts = new int[columnCount];
+        Arrays.fill(arrays, NO_BYTES);
+        clear();
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    /** Marks every column as omitted. */
+    public void clear() {
+        Arrays.fill(states, OMITTED);
+    }
+
+    public boolean isOmitted(int columnIndex) {
+        return states[columnIndex] == OMITTED;
+    }
+
+    public void setNull(int columnIndex) {
+        states[columnIndex] = NULL;
+    }
+
+    /** Sets a fixed-width value in the representation that {@link io.livemirror.core.type.TypeKind} describes. */
+    public void setLong(int columnIndex, long value) {
+        if (!isLongColumn[columnIndex]) {
+            throw createWrongSetter(columnIndex, "setLong");
+        }
+        values[columnIndex] = value;
+        states[columnIndex] = PRESENT;
+    }
+
+    /** Sets a variable-width value. The array is read when the row is added to a transaction. */
+    public void setBytes(int columnIndex, byte[] data, int start, int length) {
+        if (isLongColumn[columnIndex]) {
+            throw createWrongSetter(columnIndex, "setBytes");
+        }
+        arrays[columnIndex] = data;
+        starts[columnIndex] = Objects.checkFromIndexSize(start, length, data.length);
+        values[columnIndex] = length;
+        states[columnIndex] = PRESENT;
+    }
+
+    public void setBytes(int columnIndex, byte[] data) {
+        setBytes(columnIndex, data, 0, data.length);
+    }
+
+    /** Sets a value of any type from PostgreSQL's text format. A timestamp without an offset is in UTC. */
+    public void setText(int columnIndex, String text) {
+        if (isLongColumn[columnIndex]) {
+            setLong(columnIndex, TextFormat.parseLong(getType(columnIndex), text, ZoneOffset.UTC));
+        } else {
+            setBytes(columnIndex, TextFormat.parseBytes(getType(columnIndex), text, ZoneOffset.UTC));
+        }
+    }
+
+    /** Returns whether both rows have a value in a column and the values differ. */
+    boolean differsFrom(ChangeRow other, int columnIndex) {
+        if (states[columnIndex] != PRESENT || other.states[columnIndex] != PRESENT) {
+            return false;
+        }
+        if (values[columnIndex] != other.values[columnIndex]) {
+            return true;
+        }
+        int length = (int) values[columnIndex];
+        int start = starts[columnIndex];
+        int otherStart = other.starts[columnIndex];
+        return !isLongColumn[columnIndex]
+                && !Arrays.equals(
+                        arrays[columnIndex],
+                        start,
+                        start + length,
+                        other.arrays[columnIndex],
+                        otherStart,
+                        otherStart + length);
+    }
+
+    private DataType getType(int columnIndex) {
+        return schema.columns().get(columnIndex).type();
+    }
+
+    private IllegalArgumentException createWrongSetter(int columnIndex, String setterName) {
+        return new IllegalArgumentException("%s cannot set column %s of type %s"
+                .formatted(
+                        setterName,
+                        schema.columns().get(columnIndex).name(),
+                        getType(columnIndex).formatName()));
+    }
+}

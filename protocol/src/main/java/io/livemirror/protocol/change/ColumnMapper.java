@@ -1,0 +1,211 @@
+package io.livemirror.protocol.change;
+
+import static io.livemirror.protocol.change.BatchInput.createMalformed;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueValidator;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import java.io.ByteArrayOutputStream;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps the columns that a client sent to a table's current definition, which may have added, dropped or widened
+ * columns since, and optionally validates their values.
+ */
+final class ColumnMapper {
+    private final TableSchema schema;
+    private final int sentVersion;
+    private final byte[] operations;
+    private final boolean validates;
+
+    ColumnMapper(TableSchema schema, int sentVersion, byte[] operations, boolean validates) {
+        this.schema = schema;
+        this.sentVersion = sentVersion;
+        this.operations = operations;
+        this.validates = validates;
+    }
+
+    SentColumn mapRowColumn(List<SentColumn> sentColumns, int columnIndex, int rowCount) {
+        ColumnSchema column = schema.columns().get(columnIndex);
+        SentColumn sent = findColumn(sentColumns, column.id(), columnIndex);
+        return mapColumn(sent == null ? createAddedColumn(column, rowCount) : sent, column, rowCount);
+    }
+
+    ColumnVector[] mapKeyColumns(List<SentColumn> sentColumns, int keyCount) {
+        ColumnVector[] keys = new ColumnVector[schema.keyColumnIds().size()];
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            int columnId = schema.keyColumnIds().get(keyIndex);
+            ColumnSchema column = schema.columns().get(schema.findColumnIndex(columnId));
+            SentColumn sent = findColumn(sentColumns, columnId, keyIndex);
+            if (sent == null) {
+                throw createMalformed("key column \"%s\" is missing".formatted(column.name()));
+            }
+            keys[keyIndex] = mapColumn(sent, column, keyCount).vector();
+        }
+        return keys;
+    }
+
+    private static @Nullable SentColumn findColumn(List<SentColumn> columns, int columnId, int expectedIndex) {
+        if (expectedIndex < columns.size() && columns.get(expectedIndex).id() == columnId) {
+            return columns.get(expectedIndex);
+        }
+        return columns.stream()
+                .filter(column -> column.id() == columnId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private SentColumn mapColumn(SentColumn sent, ColumnSchema column, int rowCount) {
+        if (validates) {
+            validateAbsentValues(sent, column, rowCount);
+            validateValues(sent, column, rowCount);
+        }
+        if (sent.type().equals(column.type())) {
+            return sent;
+        }
+        if (sentVersion >= schema.version()) {
+            throw createMalformed("column \"%s\" has type %s"
+                    .formatted(column.name(), sent.type().formatName()));
+        }
+        // A real is held as its exact double, which is also what PostgreSQL's widening cast gives.
+        DataType textType = sent.type().kind() == TypeKind.REAL ? DataType.DOUBLE : sent.type();
+        ColumnVector widened = parseVector(
+                column.type(),
+                rowCount,
+                sent.vector().nulls(),
+                rowIndex -> sent.vector().isNull(rowIndex) || sent.isOmitted(rowIndex)
+                        ? null
+                        : formatValue(textType, sent.vector(), rowIndex));
+        return new SentColumn(column.id(), column.type(), widened, sent.omitted());
+    }
+
+    private static String formatValue(DataType type, ColumnVector vector, int rowIndex) {
+        return new String(TextFormat.format(type.removeModifiers(), vector, rowIndex, ZoneOffset.UTC), UTF_8);
+    }
+
+    /** Creates a column that the client does not know yet: inserts get its default, and updates keep its value. */
+    private SentColumn createAddedColumn(ColumnSchema column, int rowCount) {
+        if (sentVersion >= schema.version()) {
+            throw createMalformed("column \"%s\" is missing".formatted(column.name()));
+        }
+        boolean[] isInsert = findInsertRows(rowCount);
+        boolean[] omitted = new boolean[rowCount];
+        boolean hasUpdate = false;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            omitted[rowIndex] = !isInsert[rowIndex];
+            hasUpdate |= omitted[rowIndex];
+        }
+        boolean[] nulls = column.defaultText() == null ? isInsert : null;
+        ColumnVector vector = parseVector(column.type(), rowCount, nulls, _ -> column.defaultText());
+        return new SentColumn(column.id(), column.type(), vector, hasUpdate ? omitted : null);
+    }
+
+    private static ColumnVector parseVector(
+            DataType type, int rowCount, boolean @Nullable [] nulls, IntFunction<@Nullable String> texts) {
+        if (type.getPhysicalType() == PhysicalType.LONG) {
+            long[] values = new long[rowCount];
+            Arrays.setAll(values, rowIndex -> {
+                String text = texts.apply(rowIndex);
+                return text == null ? 0 : TextFormat.parseLong(type, text, ZoneOffset.UTC);
+            });
+            return new LongVector(values, nulls, type.scale());
+        }
+        ByteArrayOutputStream data = new ByteArrayOutputStream();
+        int[] starts = new int[rowCount];
+        int[] lengths = new int[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            String text = texts.apply(rowIndex);
+            starts[rowIndex] = data.size();
+            if (text != null) {
+                data.writeBytes(TextFormat.parseBytes(type, text, ZoneOffset.UTC));
+            }
+            lengths[rowIndex] = data.size() - starts[rowIndex];
+        }
+        return new BytesVector(data.toByteArray(), starts, lengths, nulls);
+    }
+
+    private boolean[] findInsertRows(int rowCount) {
+        boolean[] isInsert = new boolean[rowCount];
+        int rowIndex = 0;
+        for (byte operation : operations) {
+            if (Operation.hasRow(operation)) {
+                isInsert[rowIndex++] = operation == Operation.INSERT;
+            }
+        }
+        return isInsert;
+    }
+
+    private void validateAbsentValues(SentColumn sent, ColumnSchema column, int rowCount) {
+        if (sent.vector().nulls() == null && sent.omitted() == null) {
+            return;
+        }
+        boolean isKey = schema.keyColumnIds().contains(column.id());
+        if ((isKey || !column.nullable()) && sent.vector().nulls() != null) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (sent.vector().isNull(rowIndex)) {
+                    throw createInvalid(
+                            SqlState.NOT_NULL_VIOLATION, column, "the value is null, but the column is NOT NULL");
+                }
+            }
+        }
+        if (sent.omitted() != null) {
+            if (isKey) {
+                throw createInvalid(SqlState.NOT_NULL_VIOLATION, column, "a key value is missing");
+            }
+            boolean[] isInsert = findInsertRows(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (isInsert[rowIndex] && sent.isOmitted(rowIndex)) {
+                    throw createMalformed("an insert omits column \"%s\"".formatted(column.name()));
+                }
+            }
+        }
+    }
+
+    private void validateValues(SentColumn sent, ColumnSchema column, int rowCount) {
+        DataType type = sent.type();
+        if (sent.vector() instanceof LongVector longs) {
+            long[] values = longs.values();
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (!ValueValidator.isValidLong(type, values[rowIndex])) {
+                    checkAbsent(sent, column, rowIndex);
+                }
+            }
+        } else if (sent.vector() instanceof BytesVector bytes) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (!ValueValidator.isValidBytes(
+                        type, bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex])) {
+                    checkAbsent(sent, column, rowIndex);
+                }
+            }
+        }
+    }
+
+    private void checkAbsent(SentColumn sent, ColumnSchema column, int rowIndex) {
+        if (!sent.vector().isNull(rowIndex) && !sent.isOmitted(rowIndex)) {
+            String value = sent.vector() instanceof LongVector longs ? "value " + longs.values()[rowIndex] : "a value";
+            throw createInvalid(
+                    SqlState.INVALID_BINARY_REPRESENTATION,
+                    column,
+                    value + " is not a valid " + sent.type().formatName());
+        }
+    }
+
+    private LivemirrorException createInvalid(SqlState state, ColumnSchema column, String cause) {
+        return new LivemirrorException(
+                state, "table \"%s\", column \"%s\": %s".formatted(schema.formatName(), column.name(), cause));
+    }
+}

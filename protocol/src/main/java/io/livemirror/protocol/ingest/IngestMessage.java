@@ -1,0 +1,56 @@
+package io.livemirror.protocol.ingest;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message on the ingest port. A connection starts with one {@link Request}, and carries at most one source. */
+public sealed interface IngestMessage {
+    int PROTOCOL_VERSION = 1;
+
+    /** Asks for a {@link Description}, or opens a stream of batches if {@code opensStream}. */
+    record Request(
+            int protocolVersion,
+            String user,
+            @Nullable String password,
+            @Nullable String sourceName,
+            boolean opensStream)
+            implements IngestMessage {
+        @Override
+        public String toString() {
+            return "Request[user=%s, sourceName=%s]".formatted(user, sourceName);
+        }
+    }
+
+    /** The cluster's tables, and the ingest addresses of its nodes. */
+    record Description(List<TableSchema> tables, List<String> servers) implements IngestMessage {}
+
+    /** An encoded change batch. */
+    record Changes(byte[] encodedBatch) implements IngestMessage {}
+
+    /**
+     * What is saved. The first one opens the stream.
+     *
+     * @param savedBatchCount how many of this connection's batches are saved or were skipped as redelivered
+     */
+    record Progress(long savedSequence, long watermarkMicros, long savedBatchCount) implements IngestMessage {}
+
+    /** Tells a client that the node is running while backpressure delays {@link Progress}. */
+    record KeepAlive() implements IngestMessage {}
+
+    /** Ends a stream: the client reconnects to {@code leaderAddress}, or to any node if it is null. */
+    record Redirect(@Nullable String leaderAddress) implements IngestMessage {}
+
+    /** Ends a connection with an error that a retry cannot fix. */
+    record Failure(String sqlState, String message) implements IngestMessage {
+        public static Failure fromException(LivemirrorException error) {
+            return new Failure(error.getSqlState().getCode(), error.getMessage());
+        }
+
+        public LivemirrorException toException() {
+            return new LivemirrorException(SqlState.fromCode(sqlState), message);
+        }
+    }
+}

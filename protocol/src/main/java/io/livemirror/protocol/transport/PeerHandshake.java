@@ -1,0 +1,40 @@
+package io.livemirror.protocol.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+
+/** The first message of a connection between nodes. */
+record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Channel channel) {
+    static final int MAX_BYTES = 256;
+
+    private static final int PROTOCOL_VERSION = 1;
+
+    ByteBuffer encode() {
+        return ByteBuffer.allocate(MAX_BYTES)
+                .putInt(PROTOCOL_VERSION)
+                .putInt(senderNodeId)
+                .putInt(receiverNodeId)
+                .put((byte) channel.ordinal())
+                .put(clusterId.getBytes(UTF_8))
+                .flip();
+    }
+
+    /** Decodes a handshake, and refuses one that is meant for another version, cluster or node. */
+    static PeerHandshake decode(ByteBuffer message, PeerSettings settings) throws ProtocolException {
+        int version = message.getInt();
+        if (version != PROTOCOL_VERSION) {
+            throw new ProtocolException("peer protocol version %d is not %d".formatted(version, PROTOCOL_VERSION));
+        }
+        int senderNodeId = message.getInt();
+        int receiverNodeId = message.getInt();
+        Channel channel = Channel.values()[message.get()];
+        String clusterId = UTF_8.decode(message).toString();
+        if (!clusterId.equals(settings.clusterId()) || receiverNodeId != settings.localNodeId()) {
+            throw new ProtocolException(
+                    "node %d expected node %d of another cluster or address".formatted(senderNodeId, receiverNodeId));
+        }
+        return new PeerHandshake(clusterId, senderNodeId, receiverNodeId, channel);
+    }
+}

@@ -1,0 +1,59 @@
+package io.livemirror.server.cli;
+
+import java.util.ServiceLoader;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code livemirror}. */
+@Command(
+        name = "livemirror",
+        description = "Keeps columnar copies of sharded databases within milliseconds of every commit.",
+        version = "livemirror 0.1.0",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
+            IngestCommand.class,
+            SqlCommand.class,
+            AutoComplete.GenerateCompletion.class
+        })
+public final class Main {
+    private static final int USAGE_EXIT_CODE = 2;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        CommandLine commandLine = new CommandLine(new Main());
+        ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+        commandLine
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpAutoWidth(true);
+        commandLine.setParameterExceptionHandler((error, _) -> {
+            CommandLine command = error.getCommandLine();
+            command.getErr().println("livemirror: " + error.getMessage());
+            if (command.getSubcommands().isEmpty()) {
+                command.getErr()
+                        .printf(
+                                "Run `%s --help` for its options.%n",
+                                command.getCommandSpec().qualifiedName());
+            } else {
+                command.usage(command.getErr());
+            }
+            return USAGE_EXIT_CODE;
+        });
+        commandLine.setExecutionExceptionHandler((error, command, _) -> {
+            command.getErr().println("livemirror: " + ErrorMessages.describe(error));
+            if (System.getenv("LIVEMIRROR_DEBUG") != null) {
+                error.printStackTrace(command.getErr());
+            }
+            return 1;
+        });
+        System.exit(commandLine.execute(arguments));
+    }
+}

@@ -1,0 +1,29 @@
+package io.livemirror.server.config;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+
+/**
+ * Divides a node's memory bound. What the fields leave is for the JVM itself: code, metadata, stacks and the collector.
+ *
+ * @param heapBytes the Java heap, which holds queries and batches in flight
+ * @param networkBytes direct buffers of the network and the write-ahead log
+ * @param storageBytes write buffers, primary indexes, bitmaps and deletion chains
+ */
+public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes) {
+    public static final long MIN_TOTAL_BYTES = 512L << 20;
+
+    private static final long JVM_BASE_BYTES = 224L << 20;
+
+    public static MemoryLayout divide(long totalBytes) {
+        if (totalBytes < MIN_TOTAL_BYTES) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "%dm of memory is below the minimum of %dm".formatted(totalBytes >> 20, MIN_TOTAL_BYTES >> 20));
+        }
+        long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / 20;
+        long networkBytes = Math.min(usableBytes / 8, 512L << 20);
+        long heapBytes = Math.max(usableBytes * 3 / 8, 144L << 20);
+        return new MemoryLayout(heapBytes, networkBytes, usableBytes - networkBytes - heapBytes);
+    }
+}

@@ -1,0 +1,155 @@
+package io.livemirror.server.local;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, inspects and stops the node processes of a cluster in one directory, from any process. */
+public final class LocalCluster {
+    /** The contents of {@code cluster.json}. */
+    private record StoredOptions(int formatVersion, int nodeCount, int basePort, String memory) {}
+
+    private static final int FORMAT_VERSION = 1;
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private final Path directory;
+    private final Path optionsFile;
+    private @Nullable LocalClusterOptions startOptions;
+
+    public LocalCluster(Path directory) throws IOException {
+        this.directory = directory.toFile().getCanonicalFile().toPath();
+        optionsFile = this.directory.resolve("cluster.json");
+    }
+
+    /** Returns the options of the last start, or null if the directory holds no cluster. */
+    public @Nullable LocalClusterOptions findOptions() throws IOException {
+        if (startOptions != null || !Files.exists(optionsFile)) {
+            return startOptions;
+        }
+        StoredOptions stored = MAPPER.readValue(optionsFile.toFile(), StoredOptions.class);
+        if (stored.formatVersion() != FORMAT_VERSION) {
+            throw new IOException("%s has format version %d, and this release reads version %d"
+                    .formatted(optionsFile, stored.formatVersion(), FORMAT_VERSION));
+        }
+        return new LocalClusterOptions(stored.nodeCount(), stored.basePort(), stored.memory());
+    }
+
+    /** Starts each node that is not running, and returns when they accept SQL. */
+    public List<NodeStatus> start(LocalClusterOptions options) throws IOException {
+        LocalClusterOptions previous = findOptions();
+        if (previous != null && options.nodeCount() < previous.nodeCount()) {
+            throw createRefusal(
+                    "has %d nodes, so --nodes cannot be %d".formatted(previous.nodeCount(), options.nodeCount()));
+        }
+        if (previous != null
+                && previous.basePort() != options.basePort()
+                && getStatus().stream().anyMatch(NodeStatus::running)) {
+            throw createRefusal(
+                    "is running on base port %d; stop it before changing --base-port".formatted(previous.basePort()));
+        }
+        Files.createDirectories(directory);
+        Path temporaryFile = directory.resolve("cluster.json.tmp");
+        Files.write(
+                temporaryFile,
+                MAPPER.writeValueAsBytes(
+                        new StoredOptions(FORMAT_VERSION, options.nodeCount(), options.basePort(), options.memory())),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporaryFile, optionsFile, StandardCopyOption.ATOMIC_MOVE);
+        startOptions = options;
+        startNodes(listNodes());
+        return getStatus();
+    }
+
+    /** Starts one node if it is not running, and returns when it accepts SQL. */
+    public void startNode(int nodeId) throws IOException {
+        startNodes(List.of(getNode(nodeId)));
+    }
+
+    public List<NodeStatus> getStatus() throws IOException {
+        List<NodeStatus> statuses = new ArrayList<>();
+        for (LocalNode node : listNodes()) {
+            statuses.add(node.getStatus());
+        }
+        return statuses;
+    }
+
+    /** Stops all nodes gracefully. */
+    public void stop() throws IOException {
+        stopNodes(listNodes(), false);
+    }
+
+    /** Stops all nodes with SIGKILL. */
+    public void kill() throws IOException {
+        stopNodes(listNodes(), true);
+    }
+
+    public void stopNode(int nodeId) throws IOException {
+        stopNodes(List.of(getNode(nodeId)), false);
+    }
+
+    public void killNode(int nodeId) throws IOException {
+        stopNodes(List.of(getNode(nodeId)), true);
+    }
+
+    private static void startNodes(List<LocalNode> nodes) throws IOException {
+        Map<LocalNode, Process> processes = new LinkedHashMap<>();
+        try {
+            for (LocalNode node : nodes) {
+                if (!node.getStatus().running()) {
+                    processes.put(node, node.start());
+                }
+            }
+            for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
+                entry.getKey().awaitStarted(entry.getValue());
+            }
+        } catch (IOException | RuntimeException e) {
+            processes.values().forEach(Process::destroyForcibly);
+            throw e;
+        }
+    }
+
+    private static void stopNodes(List<LocalNode> nodes, boolean forcibly) throws IOException {
+        List<LocalNode> runningNodes = new ArrayList<>();
+        for (LocalNode node : nodes) {
+            if (node.getStatus().running()) {
+                runningNodes.add(node);
+                node.requestStop(forcibly);
+            }
+        }
+        for (LocalNode node : runningNodes) {
+            node.awaitStopped();
+        }
+    }
+
+    private LocalNode getNode(int nodeId) throws IOException {
+        return listNodes().get(nodeId - 1);
+    }
+
+    private List<LocalNode> listNodes() throws IOException {
+        LocalClusterOptions options = findOptions();
+        if (options == null) {
+            throw createRefusal("does not exist; create it with `livemirror cluster start`");
+        }
+        return IntStream.rangeClosed(1, options.nodeCount())
+                .mapToObj(id -> new LocalNode(directory, id, options))
+                .toList();
+    }
+
+    private LivemirrorException createRefusal(String cause) {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster in " + directory + " " + cause);
+    }
+}

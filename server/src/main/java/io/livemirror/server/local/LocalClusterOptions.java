@@ -1,0 +1,66 @@
+package io.livemirror.server.local;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.server.config.NodeConfig;
+import java.util.Map;
+
+/**
+ * How a {@link LocalCluster} starts its nodes.
+ *
+ * @param memory the bound of each node, such as {@code 4g}
+ * @param cpuLists the CPUs of each node, by node id, in the format of {@code taskset}; an absent node is not pinned
+ * @param peerProxyPorts by node id, the loopback ports through which that node reaches others, by their node id
+ * @param stopsWithCaller whether the nodes stop when this process exits, even if it is killed
+ */
+public record LocalClusterOptions(
+        int nodeCount,
+        int basePort,
+        String memory,
+        Map<Integer, String> cpuLists,
+        Map<Integer, Map<Integer, Integer>> peerProxyPorts,
+        boolean stopsWithCaller) {
+    public static final int DEFAULT_NODE_COUNT = 3;
+    public static final int PORT_RANGE_SIZE = 100;
+
+    static final int PORTS_PER_NODE = 4;
+
+    public LocalClusterOptions {
+        checkRange("--nodes", nodeCount, PORT_RANGE_SIZE / PORTS_PER_NODE);
+        checkRange("--base-port", basePort, 65_536 - PORT_RANGE_SIZE);
+        NodeConfig.parseMemory(memory);
+    }
+
+    public LocalClusterOptions(int nodeCount, int basePort, String memory) {
+        this(nodeCount, basePort, memory, Map.of(), Map.of(), false);
+    }
+
+    public LocalClusterOptions withCpuLists(Map<Integer, String> lists) {
+        return new LocalClusterOptions(nodeCount, basePort, memory, lists, peerProxyPorts, stopsWithCaller);
+    }
+
+    public LocalClusterOptions withPeerProxyPorts(Map<Integer, Map<Integer, Integer>> ports) {
+        return new LocalClusterOptions(nodeCount, basePort, memory, cpuLists, ports, stopsWithCaller);
+    }
+
+    public LocalClusterOptions withStopsWithCaller() {
+        return new LocalClusterOptions(nodeCount, basePort, memory, cpuLists, peerProxyPorts, true);
+    }
+
+    /** Returns the first of a node's ports: SQL, ingest, HTTP and peer. */
+    public int getSqlPort(int nodeId) {
+        return basePort + PORTS_PER_NODE * (nodeId - 1);
+    }
+
+    public int getPeerPort(int nodeId) {
+        return getSqlPort(nodeId) + 3;
+    }
+
+    private static void checkRange(String name, int value, int maximum) {
+        if (value < 1 || value > maximum) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "%s is %d, which is not from 1 to %d".formatted(name, value, maximum));
+        }
+    }
+}

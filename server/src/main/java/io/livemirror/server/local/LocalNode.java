@@ -1,0 +1,168 @@
+package io.livemirror.server.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.server.config.NodeConfig;
+import io.livemirror.server.node.NodeLauncher;
+import io.livemirror.server.node.NodeMain;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+
+/** The process and files of one node of a local cluster. Only the node's own state is in its data directory. */
+final class LocalNode {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    private static final int REPORTED_LOG_LINE_COUNT = 10;
+
+    private final int id;
+    private final LocalClusterOptions options;
+    private final Path clusterDirectory;
+    private final Path configFile;
+    private final Path pidFile;
+    private final Path logFile;
+    private long logStartOffset;
+
+    LocalNode(Path clusterDirectory, int id, LocalClusterOptions options) {
+        this.id = id;
+        this.options = options;
+        this.clusterDirectory = clusterDirectory;
+        configFile = clusterDirectory.resolve("run/node-%d.toml".formatted(id));
+        pidFile = clusterDirectory.resolve("run/node-%d.pid".formatted(id));
+        logFile = clusterDirectory.resolve("logs/node-%d.log".formatted(id));
+    }
+
+    NodeStatus getStatus() throws IOException {
+        Long pid = findProcess().map(ProcessHandle::pid).orElse(null);
+        int sqlPort = options.getSqlPort(id);
+        return new NodeStatus(
+                id,
+                pid,
+                pid != null,
+                sqlPort,
+                sqlPort + 1,
+                sqlPort + 2,
+                clusterDirectory.resolve("node-" + id),
+                logFile);
+    }
+
+    /** Starts the process, and returns it without waiting. */
+    Process start() throws IOException {
+        Files.createDirectories(clusterDirectory.resolve("run"));
+        Files.createDirectories(clusterDirectory.resolve("logs"));
+        writeConfig();
+        List<String> command = new ArrayList<>();
+        if (Files.isExecutable(SETSID)) {
+            // Its own session keeps the node running when the terminal closes or sends an interrupt.
+            command.add(SETSID.toString());
+        }
+        String cpuList = options.cpuLists().get(id);
+        if (cpuList != null) {
+            command.addAll(List.of("taskset", "--cpu-list", cpuList));
+        }
+        command.addAll(NodeLauncher.buildCommand(
+                configFile, NodeConfig.parseMemory(options.memory()), options.stopsWithCaller()));
+        logStartOffset = logFile.toFile().length();
+        Process process = new ProcessBuilder(command)
+                .directory(clusterDirectory.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+                .start();
+        Files.writeString(pidFile, process.pid() + "\n");
+        return process;
+    }
+
+    void awaitStarted(Process process) throws IOException {
+        long startNanos = System.nanoTime();
+        while (!readNewLog().contains(NodeMain.STARTED_MESSAGE)) {
+            if (!process.isAlive() || System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+                List<String> lines = readNewLog()
+                        .lines()
+                        .filter(line -> !line.contains("incubator"))
+                        .toList();
+                throw new LivemirrorException(
+                        SqlState.SYSTEM_ERROR,
+                        "node %d did not start; the end of %s is:\n%s"
+                                .formatted(
+                                        id,
+                                        logFile,
+                                        String.join(
+                                                "\n",
+                                                lines.subList(
+                                                        Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT),
+                                                        lines.size()))));
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    void requestStop(boolean forcibly) throws IOException {
+        findProcess().ifPresent(forcibly ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+    }
+
+    /** Waits until the process has released its ports and files, and kills it if a graceful stop takes too long. */
+    void awaitStopped() throws IOException {
+        long startNanos = System.nanoTime();
+        while (findProcess().isPresent() || !FreePorts.isFree(options.getSqlPort(id))) {
+            if (System.nanoTime() - startNanos > GRACEFUL_STOP_TIMEOUT.toNanos()) {
+                if (findProcess().isEmpty()) {
+                    break;
+                }
+                requestStop(true);
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** Returns the node's process, and not another one that has reused its pid. */
+    private Optional<ProcessHandle> findProcess() throws IOException {
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+                    .filter(process -> process.info()
+                            .commandLine()
+                            .orElse("")
+                            .contains(NodeLauncher.formatConfigOption(configFile)));
+        } catch (NoSuchFileException | NumberFormatException e) {
+            return Optional.empty();
+        }
+    }
+
+    private String readNewLog() throws IOException {
+        try (InputStream input = Files.newInputStream(logFile)) {
+            input.skipNBytes(logStartOffset);
+            return new String(input.readAllBytes(), UTF_8);
+        }
+    }
+
+    private void writeConfig() throws IOException {
+        Map<String, Object> config = new LinkedHashMap<>();
+        config.put("node_id", id);
+        config.put("data_directory", "../node-" + id);
+        config.put("object_store", "../objects");
+        config.put("sql_port", options.getSqlPort(id));
+        config.put("memory", options.memory());
+        Map<Integer, String> peerAddresses = new TreeMap<>();
+        options.peerProxyPorts()
+                .getOrDefault(id, Map.of())
+                .forEach((peerId, port) -> peerAddresses.put(peerId, NodeConfig.LOOPBACK_HOST + ":" + port));
+        config.put("peer_addresses", peerAddresses);
+        new TomlMapper().writeValue(configFile.toFile(), config);
+    }
+}

@@ -1,0 +1,84 @@
+package io.livemirror.server.node;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.livemirror.server.config.MemoryLayout;
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds the command of a node's JVM, whose options depend on the node's memory bound. */
+public final class NodeLauncher {
+    /** The system property that names a process whose exit stops the node. */
+    static final String OWNER_PID_PROPERTY = "livemirror.ownerPid";
+
+    static final String CONFIG_PROPERTY = "livemirror.config";
+
+    private static final String EXTRA_OPTIONS_VARIABLE = "LIVEMIRROR_NODE_JAVA_OPTIONS";
+
+    private NodeLauncher() {}
+
+    public static List<String> buildCommand(Path configFile, long memoryBytes, boolean stopsWithCaller)
+            throws IOException {
+        MemoryLayout memory = MemoryLayout.divide(memoryBytes);
+        Path home = Path.of(System.getProperty("livemirror.home"));
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                formatConfigOption(configFile),
+                "@" + home.resolve("bin/jvm.options"),
+                "@" + home.resolve("bin/node.options"),
+                "-Xms" + (memory.heapBytes() >> 20) + "m",
+                "-Xmx" + (memory.heapBytes() >> 20) + "m",
+                "-XX:MaxDirectMemorySize=" + ((memory.networkBytes() + memory.storageBytes()) >> 20) + "m"));
+        if (stopsWithCaller) {
+            command.add(
+                    "-D" + OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());
+        }
+        Arrays.stream(System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, "").split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(command::add);
+        command.addAll(List.of("-cp", findClassPath(home), NodeMain.class.getName()));
+        return command;
+    }
+
+    /** Returns the option that identifies a node's process. It comes first, since a listed command line is truncated. */
+    public static String formatConfigOption(Path configFile) {
+        return "-D" + CONFIG_PROPERTY + "=" + configFile.toAbsolutePath();
+    }
+
+    /** Replaces this process with {@code command}, so that a service manager's signals reach the node itself. */
+    public static void replaceProcess(List<String> command) throws IOException {
+        Linker linker = Linker.nativeLinker();
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment arguments = arena.allocate(ADDRESS, command.size() + 1L);
+            for (int index = 0; index < command.size(); index++) {
+                arguments.setAtIndex(ADDRESS, index, arena.allocateFrom(command.get(index)));
+            }
+            linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow("execv"),
+                            FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS))
+                    .invoke(arena.allocateFrom(command.getFirst()), arguments);
+        } catch (Throwable e) {
+            throw new IOException("cannot execute " + command.getFirst(), e);
+        }
+        throw new IOException("cannot execute " + command.getFirst());
+    }
+
+    /** Returns the class path that bin/livemirror uses, which a test's own class path is not. */
+    private static String findClassPath(Path home) throws IOException {
+        Path libraries = home.resolve("lib");
+        return Files.isDirectory(libraries)
+                ? libraries + File.separator + "*"
+                : Files.readString(home.resolve("distribution/target/classpath.txt"))
+                        .strip();
+    }
+}

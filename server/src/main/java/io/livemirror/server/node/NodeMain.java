@@ -1,0 +1,54 @@
+package io.livemirror.server.node;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The entry point of a node's JVM, which {@link NodeLauncher} starts. */
+public final class NodeMain {
+    /** The log message that says that the node accepts connections. */
+    public static final String STARTED_MESSAGE = "accepts SQL on port";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
+
+    private NodeMain() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        // A dead thread could leave a transaction partly applied, so the node stops and recovers from its log.
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+            LOGGER.error("Stopping the node, because thread {} failed", thread.getName(), error);
+            Runtime.getRuntime().halt(1);
+        });
+        stopWithOwner();
+        try {
+            NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));
+            Node node = Node.start(config);
+            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+            LOGGER.info(
+                    "Node {} {} {}",
+                    config.node().id(),
+                    STARTED_MESSAGE,
+                    config.node().sqlPort());
+        } catch (IOException | LivemirrorException e) {
+            LOGGER.error("The node cannot start: {}", e instanceof LivemirrorException ? e.getMessage() : e.toString());
+            Runtime.getRuntime().halt(1);
+        }
+        Thread.currentThread().join();
+    }
+
+    private static void stopWithOwner() {
+        Long ownerPid = Long.getLong(NodeLauncher.OWNER_PID_PROPERTY);
+        if (ownerPid != null) {
+            Runnable halt = () -> Runtime.getRuntime().halt(1);
+            ProcessHandle.of(ownerPid)
+                    .ifPresentOrElse(
+                            owner -> {
+                                var _ = owner.onExit().thenRun(halt);
+                            },
+                            halt);
+        }
+    }
+}
