@@ -46,13 +46,18 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     @Override
     public void put(String key, MemorySegment content) throws IOException {
-        publish(key, content, (upload, target) -> Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE));
+        put(key, file -> file.append(content));
+    }
+
+    /** Stores what {@code writer} supplies, and returns its size. */
+    long put(String key, ContentWriter writer) throws IOException {
+        return publish(key, writer, (upload, target) -> Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE));
     }
 
     @Override
     public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
         try {
-            publish(key, content, (upload, target) -> Files.createLink(target, upload));
+            publish(key, file -> file.append(content), (upload, target) -> Files.createLink(target, upload));
             return true;
         } catch (FileAlreadyExistsException e) {
             return false;
@@ -103,34 +108,41 @@ public final class DirectoryObjectStore implements ObjectStore {
         Files.deleteIfExists(resolveKey(key));
     }
 
+    interface ContentSink {
+        void append(MemorySegment content) throws IOException;
+    }
+
+    interface ContentWriter {
+        void writeTo(ContentSink file) throws IOException;
+    }
+
     private interface Publication {
         void publish(Path upload, Path target) throws IOException;
     }
 
-    private void publish(String key, MemorySegment content, Publication publication) throws IOException {
+    private long publish(String key, ContentWriter writer, Publication publication) throws IOException {
         Path target = resolveKey(key);
         Path directory = Objects.requireNonNull(target.getParent());
         createDirectories(directory);
         Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
-        try {
-            writeSynced(upload, content);
+        try (FileChannel channel = FileChannel.open(upload, CREATE_NEW, WRITE)) {
+            writer.writeTo(content -> writeSynced(channel, content));
             publication.publish(upload, target);
             syncDirectory(directory);
+            return channel.size();
         } finally {
             Files.deleteIfExists(upload);
         }
     }
 
-    private static void writeSynced(Path file, MemorySegment content) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
-            for (long offset = 0; offset < content.byteSize(); offset += SYNC_PIECE_BYTES) {
-                ByteBuffer piece = content.asSlice(offset, Math.min(SYNC_PIECE_BYTES, content.byteSize() - offset))
-                        .asByteBuffer();
-                while (piece.hasRemaining()) {
-                    channel.write(piece);
-                }
-                channel.force(false);
+    private static void writeSynced(FileChannel channel, MemorySegment content) throws IOException {
+        for (long offset = 0; offset < content.byteSize(); offset += SYNC_PIECE_BYTES) {
+            ByteBuffer piece = content.asSlice(offset, Math.min(SYNC_PIECE_BYTES, content.byteSize() - offset))
+                    .asByteBuffer();
+            while (piece.hasRemaining()) {
+                channel.write(piece);
             }
+            channel.force(false);
         }
     }
 

@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             IngestCommand.class,
             SqlCommand.class,
+            SecurityCommand.class,
             AutoComplete.GenerateCompletion.class
         })
 public final class Main {

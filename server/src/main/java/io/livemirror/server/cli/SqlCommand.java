@@ -58,6 +58,7 @@ final class SqlCommand implements Callable<Integer> {
     }
 
     /** Runs each statement as its semicolon arrives. Only an interactive user continues after an error. */
+    @SuppressWarnings("SystemConsoleNull") // Java 25 again returns null when the input is not a terminal.
     private static void executeInput(Connection connection) throws IOException, SQLException {
         Console console = System.console();
         boolean isInteractive = console != null && console.isTerminal();

@@ -1,0 +1,176 @@
+package io.livemirror.objectstore;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.io.DirectBufferInputStream;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** The S3 requests of the object store, with the SDK's retries and errors as {@link IOException}s. */
+final class S3Bucket implements AutoCloseable {
+    /** Some bytes of an object, and the size of the whole object. */
+    record Range(byte[] bytes, long objectSize) {}
+
+    private static final int MAX_ATTEMPT_COUNT = 4;
+    private static final int MAX_CONNECTION_COUNT = 64;
+    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+    private static final int CONFLICT = 409;
+    private static final int PRECONDITION_FAILED = 412;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    private final S3Settings settings;
+    private final String keyPrefix;
+    private final S3Client client;
+
+    S3Bucket(S3Settings settings) {
+        this.settings = settings;
+        keyPrefix = settings.prefix().isEmpty() || settings.prefix().endsWith("/")
+                ? settings.prefix()
+                : settings.prefix() + "/";
+        S3ClientBuilder builder = S3Client.builder()
+                .region(Region.of(settings.region()))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTION_COUNT)
+                        .socketTimeout(SOCKET_TIMEOUT))
+                // Every stored format has its own checksums, and some compatible servers reject the SDK's.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .overrideConfiguration(configuration ->
+                        configuration.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                // S3 asks for a retry of a conditional write that raced with another one.
+                                .retryOnException(error -> error instanceof S3Exception e && e.statusCode() == CONFLICT)
+                                .build()));
+        if (settings.endpoint() != null) {
+            builder.endpointOverride(settings.endpoint()).forcePathStyle(true);
+        }
+        if (settings.accessKeyId() != null) {
+            builder.credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
+                    settings.accessKeyId(), Objects.requireNonNull(settings.secretAccessKey()))));
+        }
+        client = builder.build();
+    }
+
+    void put(String key, MemorySegment content) throws IOException {
+        call(
+                key,
+                () -> client.putObject(
+                        request -> request.bucket(settings.bucket()).key(keyPrefix + key), createBody(content)));
+    }
+
+    boolean putIfAbsent(String key, MemorySegment content) throws IOException {
+        try {
+            call(
+                    key,
+                    () -> client.putObject(
+                            request -> request.bucket(settings.bucket())
+                                    .key(keyPrefix + key)
+                                    .ifNoneMatch("*"),
+                            createBody(content)));
+            return true;
+        } catch (IOException e) {
+            if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() != PRECONDITION_FAILED) {
+                throw e;
+            }
+            // A retry is refused when the first attempt succeeded and only its response was lost.
+            return Objects.requireNonNullElse(refusal.numAttempts(), 1) > 1
+                    && Arrays.equals(get(key), content.toArray(ValueLayout.JAVA_BYTE));
+        }
+    }
+
+    byte[] get(String key) throws IOException {
+        return call(
+                        key,
+                        () -> client.getObjectAsBytes(
+                                request -> request.bucket(settings.bucket()).key(keyPrefix + key)))
+                .asByteArrayUnsafe();
+    }
+
+    /** Reads up to {@code length} bytes from {@code offset}. */
+    Range getRange(String key, long offset, int length) throws IOException {
+        try {
+            ResponseBytes<GetObjectResponse> response = call(
+                    key,
+                    () -> client.getObjectAsBytes(request -> request.bucket(settings.bucket())
+                            .key(keyPrefix + key)
+                            .range("bytes=%d-%d".formatted(offset, offset + length - 1))));
+            byte[] bytes = response.asByteArrayUnsafe();
+            String range = response.response().contentRange();
+            return new Range(
+                    bytes, range == null ? bytes.length : Long.parseLong(range.substring(range.indexOf('/') + 1)));
+        } catch (IOException e) {
+            if (offset == 0
+                    && e.getCause() instanceof S3Exception refusal
+                    && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
+                return new Range(new byte[0], 0);
+            }
+            throw e;
+        }
+    }
+
+    List<String> list(String prefix) throws IOException {
+        return call(
+                prefix,
+                () -> client
+                        .listObjectsV2Paginator(
+                                request -> request.bucket(settings.bucket()).prefix(keyPrefix + prefix))
+                        .contents()
+                        .stream()
+                        .map(object -> object.key().substring(keyPrefix.length()))
+                        .sorted()
+                        .toList());
+    }
+
+    void delete(String key) throws IOException {
+        call(
+                key,
+                () -> client.deleteObject(
+                        request -> request.bucket(settings.bucket()).key(keyPrefix + key)));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private <T> T call(String key, Supplier<T> request) throws IOException {
+        try {
+            return request.get();
+        } catch (NoSuchKeyException e) {
+            throw new NoSuchFileException(key, null, e.getMessage());
+        } catch (SdkException e) {
+            throw new IOException("a request for %s in %s failed: %s".formatted(key, settings, e.getMessage()), e);
+        }
+    }
+
+    private static RequestBody createBody(MemorySegment content) {
+        return RequestBody.fromContentProvider(
+                () -> createStream(content), content.byteSize(), "application/octet-stream");
+    }
+
+    private static InputStream createStream(MemorySegment content) {
+        return new DirectBufferInputStream(new UnsafeBuffer(content.asByteBuffer()));
+    }
+}

@@ -1,0 +1,74 @@
+package io.livemirror.server.security;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+
+/** The files that secure a node, as {@code livemirror security init} writes them. */
+public record SecurityDirectory(Path path) {
+    public static final String AUTHORITY_CERTIFICATE = "ca.crt";
+    public static final String ADMINISTRATOR_PASSWORD = "admin.password";
+
+    static final String AUTHORITY_KEY = "ca.key";
+    static final String NODE_CERTIFICATE = "node.crt";
+    static final String NODE_KEY = "node.key";
+
+    /** Returns the TLS settings of the ports that clients use; clients authenticate with a password. */
+    public SslContext createListenerTls() {
+        return build(this::createServerBuilder);
+    }
+
+    public SSLContext createJdkListenerTls() {
+        return ((JdkSslContext) createListenerTls()).context();
+    }
+
+    /** Returns the TLS settings of the peer port, which accepts only certificates of the cluster's authority. */
+    public SslContext createPeerListenerTls() {
+        return build(() -> createServerBuilder()
+                .trustManager(path.resolve(AUTHORITY_CERTIFICATE).toFile())
+                .clientAuth(ClientAuth.REQUIRE));
+    }
+
+    public SslContext createPeerConnectorTls() {
+        return build(() -> SslContextBuilder.forClient()
+                .keyManager(
+                        path.resolve(NODE_CERTIFICATE).toFile(),
+                        path.resolve(NODE_KEY).toFile())
+                .trustManager(path.resolve(AUTHORITY_CERTIFICATE).toFile()));
+    }
+
+    public String readAdministratorPassword() throws IOException {
+        Path file = path.resolve(ADMINISTRATOR_PASSWORD);
+        String password = Files.readString(file).strip();
+        if (password.isEmpty()) {
+            throw new LivemirrorException(SqlState.CONFIG_FILE_ERROR, file + " is empty");
+        }
+        return password;
+    }
+
+    private SslContextBuilder createServerBuilder() {
+        return SslContextBuilder.forServer(
+                path.resolve(NODE_CERTIFICATE).toFile(), path.resolve(NODE_KEY).toFile());
+    }
+
+    private SslContext build(Supplier<SslContextBuilder> builder) {
+        try {
+            return builder.get().sslProvider(SslProvider.JDK).build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new LivemirrorException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "cannot load the certificates in %s: %s".formatted(path, e.getMessage()),
+                    e);
+        }
+    }
+}
