@@ -22,6 +22,10 @@ public interface SourceStore extends AutoCloseable {
 
     void dropTable(int tableId);
 
+    /** Returns a table's current definition, or null if it has none. */
+    @Nullable
+    TableSchema findSchema(int tableId);
+
     /**
      * Applies saved changes, whose timestamps have been raised: they never decrease and are above the watermark. The
      * fragments of a transaction are passed only once its commit is saved. Heartbeats in the batch are ignored, and

@@ -36,7 +36,7 @@ final class Elections {
         setDeadline(computeStaggerNanos());
     }
 
-    void onTermChanged() {
+    void discardBallot() {
         ballot = null;
     }
 
@@ -50,8 +50,7 @@ final class Elections {
             boolean unopposed = ballot != null && !ballot.isRefused();
             completeForcedElection(unopposed);
             if (unopposed) {
-                ballot = null;
-                log.setTerm(log.getTerm() + 1, true);
+                group.enterTerm(log.getTerm() + 1, true);
                 group.becomeLeader(List.of(node.getNodeId()));
                 return;
             }
@@ -81,12 +80,11 @@ final class Elections {
                         preVote,
                         log.getVoterIds(),
                         group.getTarget().memberIds());
-        ballot = round;
         round.addVote(node.getNodeId(), true, group.isConfirmed(), log.isBlank());
         if (!preVote) {
-            group.forgetLeader();
-            log.setTerm(log.getTerm() + 1, true);
+            group.enterTerm(log.getTerm() + 1, true);
         }
+        ballot = round;
         Message request = new Message.VoteRequest(
                 group.getGroupId(), log.getTerm(), round.electionId, preVote, log.getLastIndex(), log.getLastTerm());
         group.listPeerIds().forEach(peerId -> group.send(peerId, request));

@@ -5,7 +5,6 @@ import io.livemirror.log.wal.LogEntry;
 /** Stores the entries of one leader during one term, and acknowledges them as they become durable. */
 final class Following {
     final int leaderId;
-    final long term;
 
     private final RaftGroup group;
     private final GroupLog log;
@@ -19,7 +18,6 @@ final class Following {
         this.group = group;
         this.log = log;
         this.leaderId = leaderId;
-        term = log.getTerm();
     }
 
     /** Returns whether the log now matches the leader's up to the end of {@code append}. */
@@ -79,7 +77,7 @@ final class Following {
                 leaderId,
                 new Message.AppendResult(
                         group.getGroupId(),
-                        term,
+                        log.getTerm(),
                         resultSequence,
                         group.getIncarnation(),
                         accepted,

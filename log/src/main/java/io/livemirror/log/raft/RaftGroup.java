@@ -54,6 +54,9 @@ public final class RaftGroup {
     }
 
     public void setTarget(TargetMembership newTarget) {
+        if (!newTarget.equals(target)) {
+            elections.discardBallot();
+        }
         target = newTarget;
         if (leadership != null) {
             leadership.refreshFollowers();
@@ -284,8 +287,9 @@ public final class RaftGroup {
     void enterTerm(long term, boolean votes) {
         resign();
         forgetLeader();
+        following = null;
         log.setTerm(term, votes);
-        elections.onTermChanged();
+        elections.discardBallot();
     }
 
     void becomeLeader(List<Integer> voterIds) {
@@ -328,7 +332,7 @@ public final class RaftGroup {
     }
 
     private void onAppend(int senderId, Message.Append append) {
-        if (following == null || following.term != append.term()) {
+        if (following == null) {
             following = new Following(this, log, senderId);
         }
         leaderKnown = true;
@@ -355,7 +359,7 @@ public final class RaftGroup {
             incarnation = node.getRandom().nextLong() | 1;
             commitIndex = 0;
             caughtUp = false;
-            elections.onTermChanged();
+            elections.discardBallot();
         }
     }
 

@@ -1,0 +1,226 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.time.Clock;
+import io.livemirror.log.loop.EventLoop;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.protocol.transport.Transport;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageEngine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this node's replicas of all sources, following the catalog's placement. Thread-safe.
+ *
+ * <p>One log thread owns all replication state, one thread writes the write-ahead log, a pool replays, and two more
+ * pools make the blocking reads of the log and the object store.
+ */
+public final class SourceHost implements IngestService, ServingStores, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceHost.class);
+    private static final int LOG_READ_THREAD_COUNT = 8;
+    private static final int RESTORE_THREAD_COUNT = 4;
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+    private final EventLoop loop;
+    private final ExecutorService writeExecutor;
+    private final ExecutorService readExecutor;
+    private final ExecutorService restoreExecutor;
+    private final ExecutorService replayExecutor;
+    private final SourceNode node;
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private SourceHost(
+            SourceHostOptions options,
+            Transport transport,
+            CatalogService catalogs,
+            StorageEngine storage,
+            Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        Consumer<Throwable> onFailure = cause -> {
+            if (!closed.get() && failure.complete(cause)) {
+                fatalErrorHandler.accept(cause);
+            }
+        };
+        loop = new EventLoop("log", options.minimumCycle().toNanos(), onFailure);
+        writeExecutor = createPool("log-write-", 1, onFailure);
+        readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
+        restoreExecutor = createPool("restore-", RESTORE_THREAD_COUNT, onFailure);
+        replayExecutor = new ForkJoinPool(
+                options.replayThreadCount(),
+                pool -> {
+                    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+                    thread.setName("replay");
+                    return thread;
+                },
+                (_, cause) -> onFailure.accept(cause),
+                true);
+        WalEnvironment environment = new WalEnvironment(
+                Disk.LOCAL,
+                options.logDirectory(),
+                Clock.SYSTEM,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                loop,
+                writeExecutor,
+                readExecutor);
+        node = new SourceNode(options, environment, transport, catalogs, storage, replayExecutor, restoreExecutor);
+    }
+
+    /**
+     * Recovers the log and starts the threads.
+     *
+     * @param catalogs must have loaded the object store's newest catalog after this process started
+     * @param fatalErrorHandler is called once if the log cannot continue, as after a failed write; it stops the node
+     */
+    public static SourceHost start(
+            SourceHostOptions options,
+            Transport transport,
+            CatalogService catalogs,
+            StorageEngine storage,
+            Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        SourceHost host = new SourceHost(options, transport, catalogs, storage, fatalErrorHandler);
+        host.loop.start(host.node::runCycle);
+        return host;
+    }
+
+    @Override
+    public IngestStream openStream(int sourceId, IngestListener listener) {
+        return node.openStream(sourceId, listener);
+    }
+
+    @Override
+    public @Nullable SourceStore findStore(int sourceId) {
+        return node.findStore(sourceId);
+    }
+
+    @Override
+    public SortedMap<Integer, SourceStore> getStores() {
+        return node.getStores();
+    }
+
+    public ClusterWatermarks getWatermarks() {
+        return node.getWatermarks();
+    }
+
+    /** Returns the status of every source in the cluster, by id. */
+    public List<SourceStatus> getSourceStatuses() {
+        return node.getWatermarks().getStatuses();
+    }
+
+    /** Returns whether every replica here counts in its quorum and, if it should serve, has caught up. */
+    public boolean isReady() {
+        return !failure.isDone() && !closed.get() && call(node::isReady);
+    }
+
+    /** Returns the size of the write-ahead log that checkpoints have not released. */
+    public long getLogBytes() {
+        return call(() -> node.getLog().getLiveBytes());
+    }
+
+    /**
+     * Makes this node the only voter and the leader of a source that has lost its quorum for good. The other members
+     * then rejoin from it. Saved transactions that only unreachable members hold are lost.
+     */
+    public void recoverSource(int sourceId) {
+        CompletableFuture<Boolean> result = call(() -> {
+            RaftGroup group = node.findGroup(sourceId);
+            return group != null && group.isMember()
+                    ? group.forceLeadership()
+                    : CompletableFuture.completedFuture(false);
+        });
+        if (!waitForResult(result)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "node %d cannot recover sourceId=%d: it is no member, or a reachable member has a leader or a longer log"
+                            .formatted(node.getNodeId(), sourceId));
+        }
+    }
+
+    /** Transfers this node's leaderships, and returns when it has none or after 2 s. It still answers queries. */
+    public void transferLeaderships() {
+        long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+        loop.execute(() -> node.getLog().beginStopping());
+        while (call(node::hasTransferableLeadership) && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
+    }
+
+    /** Transfers leaderships, closes the stores and stops the threads. The transport must still be open. */
+    @Override
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        try {
+            if (!failure.isDone()) {
+                transferLeaderships();
+            }
+        } catch (LivemirrorException e) {
+            LOGGER.warn("Stopping without a transfer of leadership: {}", e.getMessage());
+        }
+        loop.close();
+        try {
+            waitForResult(node.closeStores());
+        } catch (LivemirrorException e) {
+            LOGGER.warn("Stopping before all stores have closed: {}", e.getMessage());
+        }
+        List.of(restoreExecutor, replayExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
+        try {
+            node.getLog().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private <T> T call(Supplier<T> query) {
+        return waitForResult(CompletableFuture.supplyAsync(query, loop));
+    }
+
+    private static <T> T waitForResult(CompletableFuture<T> result) {
+        try {
+            return result.get(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new LivemirrorException(SqlState.QUERY_CANCELED, "interrupted while waiting for the log thread", e);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new LivemirrorException(SqlState.INTERNAL_ERROR, "the log thread did not respond: " + e, e);
+        }
+    }
+
+    private static ExecutorService createPool(String namePrefix, int threadCount, Consumer<Throwable> onFailure) {
+        return Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform()
+                        .name(namePrefix, 1)
+                        .daemon()
+                        .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
+                        .factory());
+    }
+}

@@ -1,0 +1,45 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.log.raft.LogOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The settings of a {@link SourceHost}.
+ *
+ * @param logDirectory holds the write-ahead log
+ * @param checkpointInterval how often a source with changes writes a checkpoint, which bounds the replay after a restart
+ * @param horizonGrace how long after the cluster watermark has passed a timestamp it can still be pinned
+ * @param minimumCycle the shortest time between two cycles of the log thread; longer cycles batch more work
+ */
+public record SourceHostOptions(
+        Path logDirectory,
+        LogOptions log,
+        int replayThreadCount,
+        Duration checkpointInterval,
+        Duration horizonGrace,
+        Duration minimumCycle) {
+    public static SourceHostOptions createDefault(Path logDirectory) {
+        return new SourceHostOptions(
+                logDirectory,
+                LogOptions.DEFAULT,
+                Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 16),
+                Duration.ofSeconds(10),
+                Duration.ofMillis(500),
+                Duration.ofNanos(500_000));
+    }
+
+    public SourceHostOptions withLogBudgetBytes(long budgetBytes) {
+        return new SourceHostOptions(
+                logDirectory,
+                log.withBudgetBytes(budgetBytes),
+                replayThreadCount,
+                checkpointInterval,
+                horizonGrace,
+                minimumCycle);
+    }
+
+    public SourceHostOptions withCheckpointInterval(Duration interval) {
+        return new SourceHostOptions(logDirectory, log, replayThreadCount, interval, horizonGrace, minimumCycle);
+    }
+}

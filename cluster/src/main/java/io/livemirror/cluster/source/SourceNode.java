@@ -1,0 +1,246 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.cluster.source.ingest.BatchValidator;
+import io.livemirror.cluster.source.ingest.SenderStream;
+import io.livemirror.cluster.source.replay.ReplayEnvironment;
+import io.livemirror.cluster.source.watermark.WatermarkExchange;
+import io.livemirror.cluster.source.watermark.WatermarkTable;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.raft.ReplicatedLog;
+import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.protocol.transport.Transport;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageEngine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas of one node as a deterministic state machine, which {@link SourceHost} and the simulator drive. Only the
+ * log thread calls it, except for the methods of its interfaces and {@link #getWatermarks}.
+ */
+final class SourceNode implements IngestService, ServingStores {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceNode.class);
+
+    private final Executor logExecutor;
+    private final SteadyClock clock;
+    private final ReplicatedLog log;
+    private final ReplayEnvironment replayEnvironment;
+    private final WatermarkExchange exchange;
+    private final BatchValidator validator;
+    private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
+    private final ConcurrentSkipListMap<Integer, SourceStore> stores = new ConcurrentSkipListMap<>();
+
+    /** Sources with this id or a higher one were created after this process started. */
+    private final int firstNewSourceId;
+
+    private Catalog catalog;
+    private boolean closed;
+
+    SourceNode(
+            SourceHostOptions options,
+            WalEnvironment environment,
+            Transport transport,
+            CatalogService catalogs,
+            StorageEngine storage,
+            Executor replayExecutor,
+            Executor restoreExecutor)
+            throws IOException {
+        logExecutor = environment.logExecutor();
+        clock = new SteadyClock(environment.clock());
+        catalog = catalogs.getCatalog();
+        firstNewSourceId = catalog.nextId();
+        boolean replicated = catalog.sources().values().stream()
+                .allMatch(source -> source.placement().logNodeIds().size() > 1);
+        log = new ReplicatedLog(environment, transport, options.log(), replicated);
+        replayEnvironment = new ReplayEnvironment(
+                storage,
+                clock,
+                environment.random(),
+                logExecutor,
+                replayExecutor,
+                restoreExecutor,
+                options.checkpointInterval(),
+                options.log().budgetBytes() / 4);
+        exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());
+        validator = new BatchValidator(catalogs);
+        for (int sourceId : log.getRecoveredGroupIds()) {
+            SourceDefinition definition = catalog.sources().get(sourceId);
+            if (definition != null) {
+                replicas.put(sourceId, new SourceReplica(this, log, definition, false));
+            } else if (sourceId < catalog.nextId()) {
+                log.dropGroup(sourceId);
+                restoreExecutor.execute(() -> deleteObjects(sourceId));
+            } else {
+                log.close();
+                throw new LivemirrorException(
+                        SqlState.CONFIG_FILE_ERROR,
+                        "the log in directory=%s has sourceId=%d, which the object store's catalog has never had"
+                                .formatted(environment.directory(), sourceId));
+            }
+        }
+        applyCatalog(catalog);
+        catalogs.addListener(newer -> logExecutor.execute(() -> applyCatalog(newer)));
+    }
+
+    @Override
+    public IngestStream openStream(int sourceId, IngestListener listener) {
+        SenderStream stream = new SenderStream(listener, validator, logExecutor, clock, getNodeId());
+        logExecutor.execute(() -> {
+            SourceReplica replica = replicas.get(sourceId);
+            SourceDefinition definition = catalog.sources().get(sourceId);
+            if (replica != null && replica.getGroup().isMember()) {
+                replica.attachStream(stream);
+            } else if (definition == null && sourceId < catalog.nextId()) {
+                stream.reject(createDroppedError(sourceId));
+            } else {
+                stream.redirect(definition == null ? 0 : definition.placement().preferredLeaderId());
+            }
+        });
+        return stream;
+    }
+
+    @Override
+    public @Nullable SourceStore findStore(int sourceId) {
+        return stores.get(sourceId);
+    }
+
+    @Override
+    public SortedMap<Integer, SourceStore> getStores() {
+        return new TreeMap<>(stores);
+    }
+
+    WatermarkTable getWatermarks() {
+        return exchange.getTable();
+    }
+
+    /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
+    long runCycle() {
+        long logDelayNanos = log.runCycle();
+        return Math.min(logDelayNanos, exchange.runCycle());
+    }
+
+    boolean isReady() {
+        return replicas.values().stream().allMatch(SourceReplica::isReady);
+    }
+
+    /** Returns whether this node leads a source that another member could lead. */
+    boolean hasTransferableLeadership() {
+        return replicas.values().stream()
+                .map(SourceReplica::getGroup)
+                .anyMatch(group ->
+                        group.isLeader() && group.getLog().getVoterIds().size() > 1);
+    }
+
+    /** Closes all stores. The future completes when they are closed. */
+    CompletableFuture<?> closeStores() {
+        closed = true;
+        List<CompletableFuture<Boolean>> results = new ArrayList<>();
+        for (SourceReplica replica : replicas.values()) {
+            CompletableFuture<Boolean> result = new CompletableFuture<>();
+            replica.close(() -> result.complete(true));
+            results.add(result);
+        }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Nullable
+    RaftGroup findGroup(int sourceId) {
+        SourceReplica replica = replicas.get(sourceId);
+        return replica == null ? null : replica.getGroup();
+    }
+
+    void publishStore(int sourceId, @Nullable SourceStore store) {
+        if (store == null) {
+            stores.remove(sourceId);
+        } else {
+            stores.put(sourceId, store);
+        }
+    }
+
+    /** Returns how much write-ahead log a slow follower or replay may hold before it must restore a checkpoint. */
+    long getMaximumRetainedLogBytes() {
+        return log.getOptions().budgetBytes() / 2;
+    }
+
+    ReplicatedLog getLog() {
+        return log;
+    }
+
+    int getNodeId() {
+        return log.getNodeId();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    SteadyClock getClock() {
+        return clock;
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    WatermarkExchange getExchange() {
+        return exchange;
+    }
+
+    ReplayEnvironment getReplayEnvironment() {
+        return replayEnvironment;
+    }
+
+    private void applyCatalog(Catalog newer) {
+        catalog = newer;
+        exchange.setCatalog(newer);
+        for (int sourceId : List.copyOf(replicas.keySet())) {
+            if (!newer.sources().containsKey(sourceId)) {
+                SourceReplica replica = Objects.requireNonNull(replicas.remove(sourceId));
+                replica.rejectStream(createDroppedError(sourceId));
+                replica.close(() -> deleteObjects(sourceId));
+                log.dropGroup(sourceId);
+            }
+        }
+        for (SourceDefinition definition : newer.sources().values()) {
+            SourceReplica replica = replicas.get(definition.id());
+            Placement placement = definition.placement();
+            if (replica != null) {
+                replica.setDefinition(definition);
+            } else if (placement.logNodeIds().contains(getNodeId())
+                    || placement.initialNodeIds().contains(getNodeId())) {
+                replicas.put(
+                        definition.id(), new SourceReplica(this, log, definition, definition.id() >= firstNewSourceId));
+            }
+        }
+    }
+
+    private void deleteObjects(int sourceId) {
+        try {
+            replayEnvironment.storage().deleteSourceObjects(sourceId);
+        } catch (IOException e) {
+            LOGGER.warn("Cannot delete the objects of dropped sourceId={}: {}", sourceId, e.toString());
+        }
+    }
+
+    private static LivemirrorException createDroppedError(int sourceId) {
+        return new LivemirrorException(
+                SqlState.UNDEFINED_OBJECT, "the source with sourceId=%d has been dropped".formatted(sourceId));
+    }
+}

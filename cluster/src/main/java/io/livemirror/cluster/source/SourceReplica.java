@@ -1,0 +1,207 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceProgress;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.cluster.source.ingest.IngestCoordinator;
+import io.livemirror.cluster.source.ingest.LogTail;
+import io.livemirror.cluster.source.ingest.SenderStream;
+import io.livemirror.cluster.source.replay.CommittedLog;
+import io.livemirror.cluster.source.replay.ReplaySession;
+import io.livemirror.cluster.source.watermark.ReplicaReport;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.raft.ReplicatedLog;
+import io.livemirror.log.raft.TargetMembership;
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.storage.SourceStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's member of one source's group: it connects the log to ingest, replay and reports, on the log thread. */
+final class SourceReplica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceReplica.class);
+    private static final long RESTORE_RETRY_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
+    /** A follower with a larger replay backlog slows the source down, so that it does not fall behind for ever. */
+    private static final long BACKPRESSURE_BACKLOG_BYTES = 16 << 20;
+
+    /** A follower with a larger backlog is recovering from a fault, and the source does not wait for it. */
+    private static final long RECOVERING_BACKLOG_BYTES = 32 << 20;
+
+    private final SourceNode node;
+    private final RaftGroup group;
+    private final CommittedLog committed;
+    private final IngestCoordinator ingest;
+    private SourceDefinition definition;
+    private @Nullable LogTail tail;
+    private @Nullable ReplaySession session;
+    private @Nullable SourceStore publishedStore;
+    private @Nullable String replayError;
+    private boolean keepingUp;
+    private long nextRestoreMicros = Long.MIN_VALUE;
+
+    SourceReplica(SourceNode node, ReplicatedLog log, SourceDefinition definition, boolean isNew) {
+        this.node = node;
+        this.definition = definition;
+        group = log.openGroup(definition.id(), createTarget(definition.placement()), isNew);
+        committed = new CommittedLog(group);
+        ingest = new IngestCoordinator(group, node.getClock());
+        group.setListener(this::process);
+    }
+
+    void setDefinition(SourceDefinition newDefinition) {
+        definition = newDefinition;
+        group.setTarget(createTarget(definition.placement()));
+    }
+
+    RaftGroup getGroup() {
+        return group;
+    }
+
+    void attachStream(SenderStream stream) {
+        ingest.attach(stream);
+    }
+
+    /** Returns whether this member counts in quorums, and answers queries if it should. */
+    boolean isReady() {
+        return !definition.placement().logNodeIds().contains(node.getNodeId())
+                || (group.isCaughtUp() && (!isAssignedToServe() || (publishedStore != null && keepingUp)));
+    }
+
+    /** Stops serving, and then runs {@code continuation} on a thread that may block. */
+    void close(Runnable continuation) {
+        publishStore(null);
+        if (session == null) {
+            node.getReplayEnvironment().restoreExecutor().execute(continuation);
+        } else {
+            session.close(continuation);
+            session = null;
+        }
+    }
+
+    void rejectStream(LivemirrorException cause) {
+        ingest.rejectStream(cause);
+    }
+
+    private void process() {
+        committed.advance();
+        updateTail();
+        updateSession();
+        long savedIndex = group.getCommitIndex();
+        long backlogBytes = 0;
+        if (session != null) {
+            session.process(tail, node.getExchange().getHorizonMicros());
+            publishStore(session.findCurrentStore());
+            backlogBytes = session.getBacklogBytes();
+            // Acknowledging after replay lets a sender read its own writes, and bounds the backlog by its window.
+            if (publishedStore != null && backlogBytes > 0) {
+                savedIndex = session.getAppliedIndex();
+            }
+        }
+        keepingUp = publishedStore != null
+                && (tail != null || backlogBytes < (keepingUp ? RECOVERING_BACKLOG_BYTES : BACKPRESSURE_BACKLOG_BYTES));
+        long fedIndex = session == null ? group.getCommitIndex() : session.getFedIndex();
+        group.setApplicationState(keepingUp, keepingUp && backlogBytes > BACKPRESSURE_BACKLOG_BYTES, fedIndex);
+        ingest.process(tail, savedIndex);
+        committed.truncate(Math.min(fedIndex, group.computeReplicatedIndex()), node.getMaximumRetainedLogBytes());
+        node.getExchange().putReport(createReport());
+    }
+
+    private void updateTail() {
+        if (tail != null && !tail.isCurrent()) {
+            tail = null;
+        }
+        if (tail == null && group.isLeader()) {
+            GroupLog log = group.getLog();
+            tail = new LogTail(group, committed.getState().applyRange(log, group.getCommitIndex(), log.getLastIndex()));
+            LOGGER.debug("Leading sourceId={} in term={}", definition.id(), group.getTerm());
+        }
+        if (tail != null && group.canAppend()) {
+            tail.defineTables(node.getCatalog());
+            if (definition.finished() && !tail.getState().finished()) {
+                tail.append(new SourceEntry.Finish(), LogEntry.NO_BYTES);
+            }
+        }
+    }
+
+    private void updateSession() {
+        if (session != null && session.getFailure() != null) {
+            noteFailure(session.getFailure());
+            close(() -> {});
+        } else if (session != null && (session.isTruncated() || !group.isCaughtUp() || !shouldKeepServing())) {
+            close(() -> {});
+        }
+        if (session == null
+                && isAssignedToServe()
+                && group.isCaughtUp()
+                && !node.isClosed()
+                && node.getClock().getMicros() >= nextRestoreMicros) {
+            session = new ReplaySession(group, committed, node.getReplayEnvironment());
+        }
+    }
+
+    private void noteFailure(Exception failure) {
+        String message =
+                "replay on node %d failed and will restore a checkpoint: %s".formatted(node.getNodeId(), failure);
+        if (!message.equals(replayError)) {
+            LOGGER.warn("Cannot replay sourceId={}", definition.id(), failure);
+        }
+        replayError = message;
+        nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
+    }
+
+    /** A replica that the placement has moved elsewhere serves until its replacements do. */
+    private boolean shouldKeepServing() {
+        return isAssignedToServe()
+                || !node.getExchange()
+                        .getTable()
+                        .isServedByAll(definition.id(), definition.placement().servingNodeIds());
+    }
+
+    private boolean isAssignedToServe() {
+        return definition.placement().servingNodeIds().contains(node.getNodeId());
+    }
+
+    private void publishStore(@Nullable SourceStore store) {
+        if (!Objects.equals(store, publishedStore)) {
+            publishedStore = store;
+            replayError = store == null ? replayError : null;
+            node.publishStore(definition.id(), store);
+        }
+    }
+
+    private ReplicaReport createReport() {
+        SourceState state = session != null && publishedStore != null ? session.getAppliedState() : null;
+        String error = ingest.getError();
+        if (error == null) {
+            error = session == null || replayError != null ? replayError : session.getCheckpointError();
+        }
+        return new ReplicaReport(
+                definition.id(),
+                group.getLeaderId(),
+                state != null,
+                state != null && state.finished(),
+                state == null ? SourceProgress.INITIAL : state.progress(),
+                state != null || group.isLeader()
+                        ? committed.getState().progress().sequence()
+                        : 0,
+                publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
+                error);
+    }
+
+    private static TargetMembership createTarget(Placement placement) {
+        List<Integer> servingIds = placement.servingNodeIds().stream()
+                .sorted(Comparator.comparing(nodeId -> nodeId != placement.preferredLeaderId()))
+                .toList();
+        return new TargetMembership(placement.initialNodeIds(), placement.logNodeIds(), servingIds);
+    }
+}

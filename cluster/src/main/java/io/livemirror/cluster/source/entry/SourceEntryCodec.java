@@ -1,0 +1,172 @@
+package io.livemirror.cluster.source.entry;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.wal.Fields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes entry headers and snapshots. Each starts with a format version; the write-ahead log adds the checksums. */
+public final class SourceEntryCodec {
+    private static final byte VERSION = 1;
+    private static final byte CHANGES = 1;
+    private static final byte ABANDON = 2;
+    private static final byte TABLES = 3;
+    private static final byte FINISH = 4;
+    private static final byte ASSIGN_UPLOADER = 5;
+    private static final byte ANNOUNCEMENT = 6;
+    private static final byte CHECKPOINT = 7;
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private SourceEntryCodec() {}
+
+    public static byte[] encode(SourceEntry entry) {
+        ByteBuffer encoded = switch (entry) {
+            case SourceEntry.Changes changes -> {
+                ByteBuffer target =
+                        allocate(CHANGES, 2 * Integer.BYTES + 1 + Long.BYTES + SourceProgress.ENCODED_BYTES);
+                target.putInt(changes.startIndex()).putInt(changes.endIndex());
+                Fields.putBoolean(target, changes.incomplete());
+                changes.progress().encode(target.putLong(changes.timestampFloor()));
+                yield target;
+            }
+            case SourceEntry.Tables tables -> {
+                int intCount = 2
+                        + 2 * tables.tableVersions().size()
+                        + tables.droppedTableIds().size();
+                ByteBuffer target = allocate(TABLES, Long.BYTES + intCount * Integer.BYTES);
+                putVersions(target.putLong(tables.catalogVersion()), tables.tableVersions());
+                target.putInt(tables.droppedTableIds().size());
+                tables.droppedTableIds().forEach(target::putInt);
+                yield target;
+            }
+            case SourceEntry.Checkpoint checkpoint -> {
+                byte[] name = checkpoint.name().getBytes(StandardCharsets.UTF_8);
+                ByteBuffer target = allocate(CHECKPOINT, Long.BYTES + Integer.BYTES + name.length);
+                Fields.putBytes(target.putLong(checkpoint.cutIndex()), name);
+                yield target;
+            }
+            case SourceEntry.Abandon _ -> allocate(ABANDON, 0);
+            case SourceEntry.Finish _ -> allocate(FINISH, 0);
+            case SourceEntry.AssignUploader _ -> allocate(ASSIGN_UPLOADER, 0);
+            case SourceEntry.Announcement _ -> allocate(ANNOUNCEMENT, 0);
+        };
+        byte[] header = new byte[encoded.position()];
+        encoded.flip().get(header);
+        return header;
+    }
+
+    /** Returns the entry at {@code index}, or null if that is a membership entry. */
+    public static @Nullable SourceEntry findEntry(GroupLog log, long index) {
+        byte[] header = log.findHeader(index);
+        return header == null ? null : decode(header);
+    }
+
+    public static SourceEntry decode(byte[] header) {
+        ByteBuffer source = openVersioned(header);
+        byte type = source.get();
+        return switch (type) {
+            case CHANGES ->
+                new SourceEntry.Changes(
+                        source.getInt(),
+                        source.getInt(),
+                        Fields.getBoolean(source),
+                        source.getLong(),
+                        SourceProgress.decode(source));
+            case TABLES ->
+                new SourceEntry.Tables(
+                        source.getLong(),
+                        getVersions(source),
+                        Stream.generate(source::getInt).limit(source.getInt()).toList());
+            case CHECKPOINT -> new SourceEntry.Checkpoint(source.getLong(), getText(source));
+            case ABANDON -> new SourceEntry.Abandon();
+            case FINISH -> new SourceEntry.Finish();
+            case ASSIGN_UPLOADER -> new SourceEntry.AssignUploader();
+            case ANNOUNCEMENT -> new SourceEntry.Announcement();
+            default -> throw new IllegalArgumentException("unknown entryType=%d".formatted(type));
+        };
+    }
+
+    public static byte[] encodeSnapshot(SourceState state, String checkpointName) {
+        byte[] name = checkpointName.getBytes(StandardCharsets.UTF_8);
+        int intCount = 2 + 2 * state.tableVersions().size();
+        ByteBuffer target = ByteBuffer.allocate(
+                3 + SourceProgress.ENCODED_BYTES + Long.BYTES + intCount * Integer.BYTES + name.length);
+        state.progress().encode(target.put(VERSION));
+        Fields.putBoolean(target, state.insideTransaction());
+        Fields.putBoolean(target, state.finished());
+        putVersions(target.putLong(state.catalogVersion()), state.tableVersions());
+        Fields.putBytes(target, name);
+        return target.array();
+    }
+
+    public static SourceSnapshot decodeSnapshot(byte[] data) {
+        if (data.length == 0) {
+            return new SourceSnapshot(SourceState.INITIAL, null);
+        }
+        ByteBuffer source = openVersioned(data);
+        SourceState state = new SourceState(
+                SourceProgress.decode(source),
+                Fields.getBoolean(source),
+                Fields.getBoolean(source),
+                source.getLong(),
+                getVersions(source));
+        return new SourceSnapshot(state, getText(source));
+    }
+
+    /** Returns the body of a {@link SourceEntry.Tables}. */
+    public static byte[] encodeSchemas(List<TableSchema> schemas) {
+        try {
+            return MAPPER.writeValueAsBytes(schemas);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static List<TableSchema> decodeSchemas(byte[] body) {
+        try {
+            return List.of(MAPPER.readValue(body, TableSchema[].class));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static ByteBuffer allocate(byte type, int fieldBytes) {
+        return ByteBuffer.allocate(2 + fieldBytes).put(VERSION).put(type);
+    }
+
+    private static ByteBuffer openVersioned(byte[] encoded) {
+        ByteBuffer source = ByteBuffer.wrap(encoded);
+        byte version = source.get();
+        if (version != VERSION) {
+            throw LivemirrorException.createUnsupported("a log entry with formatVersion=" + version);
+        }
+        return source;
+    }
+
+    private static void putVersions(ByteBuffer target, SortedMap<Integer, Integer> versions) {
+        target.putInt(versions.size());
+        versions.forEach((tableId, version) -> target.putInt(tableId).putInt(version));
+    }
+
+    private static SortedMap<Integer, Integer> getVersions(ByteBuffer source) {
+        SortedMap<Integer, Integer> versions = new TreeMap<>();
+        for (int remaining = source.getInt(); remaining > 0; remaining--) {
+            versions.put(source.getInt(), source.getInt());
+        }
+        return versions;
+    }
+
+    private static String getText(ByteBuffer source) {
+        return new String(Fields.getBytes(source), StandardCharsets.UTF_8);
+    }
+}

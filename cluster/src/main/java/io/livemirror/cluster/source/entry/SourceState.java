@@ -1,0 +1,45 @@
+package io.livemirror.cluster.source.entry;
+
+import io.livemirror.log.raft.GroupLog;
+import java.util.Collections;
+import java.util.SortedMap;
+
+/**
+ * The state that follows from the headers of a prefix of a source's log.
+ *
+ * @param insideTransaction whether the prefix ends with the fragments of an incomplete transaction
+ * @param catalogVersion the catalog whose tables, with {@code tableVersions}, were logged last
+ */
+public record SourceState(
+        SourceProgress progress,
+        boolean insideTransaction,
+        boolean finished,
+        long catalogVersion,
+        SortedMap<Integer, Integer> tableVersions) {
+    public static final SourceState INITIAL =
+            new SourceState(SourceProgress.INITIAL, false, false, 0, Collections.emptySortedMap());
+
+    public SourceState apply(SourceEntry entry) {
+        return switch (entry) {
+            case SourceEntry.Changes changes ->
+                new SourceState(changes.progress(), changes.incomplete(), finished, catalogVersion, tableVersions);
+            case SourceEntry.Abandon _ -> new SourceState(progress, false, finished, catalogVersion, tableVersions);
+            case SourceEntry.Finish _ -> new SourceState(progress, false, true, catalogVersion, tableVersions);
+            case SourceEntry.Tables tables ->
+                new SourceState(progress, insideTransaction, finished, tables.catalogVersion(), tables.tableVersions());
+            case SourceEntry.AssignUploader _, SourceEntry.Announcement _, SourceEntry.Checkpoint _ -> this;
+        };
+    }
+
+    /** Applies the entries of {@code log} after {@code startIndex}, up to {@code endIndex}. */
+    public SourceState applyRange(GroupLog log, long startIndex, long endIndex) {
+        SourceState state = this;
+        for (long index = startIndex + 1; index <= endIndex; index++) {
+            SourceEntry entry = SourceEntryCodec.findEntry(log, index);
+            if (entry != null) {
+                state = state.apply(entry);
+            }
+        }
+        return state;
+    }
+}

@@ -1,0 +1,111 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.wal.LogEntry;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the one current stream of a source on this node, or redirects it to the leader. Runs on the log thread. */
+public final class IngestCoordinator {
+    /** How long a stream waits for an election to end before its sender is told to try any node. */
+    private static final long ELECTION_WAIT_MICROS = TimeUnit.MILLISECONDS.toMicros(300);
+
+    private final RaftGroup group;
+    private final SteadyClock clock;
+    private @Nullable SenderStream stream;
+    private boolean opened;
+    private long openTerm;
+    private long leaderKnownMicros;
+    private @Nullable String error;
+    private long errorSequence;
+
+    public IngestCoordinator(RaftGroup group, SteadyClock clock) {
+        this.group = group;
+        this.clock = clock;
+    }
+
+    /** Makes {@code newStream} the current stream. The frames that the previous one has not logged are discarded. */
+    public void attach(SenderStream newStream) {
+        if (stream != null && stream.hasLoggedBatches()) {
+            stream.reject(new LivemirrorException(
+                    SqlState.OBJECT_IN_USE, "a newer connection has taken over sending this source's change log"));
+        } else if (stream != null) {
+            // A sender's abandoned connection attempt can arrive after its next one, which must then try again.
+            stream.redirect(group.getLeaderId());
+        }
+        stream = newStream;
+        opened = false;
+        newStream.setInputListener(group::markChanged);
+        group.markChanged();
+    }
+
+    /**
+     * Logs and acknowledges what it can.
+     *
+     * @param tail is null unless this member leads
+     * @param savedIndex the last entry that may be acknowledged
+     */
+    public void process(@Nullable LogTail tail, long savedIndex) {
+        redirectIfObsolete(tail);
+        if (tail == null) {
+            return;
+        }
+        if (stream != null && group.canAppend()) {
+            if (!opened) {
+                opened = true;
+                openTerm = group.getTerm();
+                stream.open(tail);
+            }
+            stream.logBatches(tail);
+        }
+        if (group.canAppend()
+                && tail.getState().insideTransaction()
+                && (stream == null || !stream.canCompleteTransaction())) {
+            tail.append(new SourceEntry.Abandon(), LogEntry.NO_BYTES);
+        }
+        long sequence = tail.getState().progress().sequence();
+        LivemirrorException rejection = stream == null ? null : stream.acknowledge(savedIndex);
+        if (rejection != null) {
+            error = rejection.getMessage();
+            errorSequence = sequence;
+        } else if (sequence > errorSequence) {
+            error = null;
+        }
+    }
+
+    /** Returns the latest rejection, unless a transaction has been accepted since. */
+    public @Nullable String getError() {
+        return group.isLeader() ? error : null;
+    }
+
+    /** Ends the stream because the source no longer exists. */
+    public void rejectStream(LivemirrorException cause) {
+        if (stream != null) {
+            stream.reject(cause);
+        }
+    }
+
+    private void redirectIfObsolete(@Nullable LogTail tail) {
+        if (stream == null) {
+            return;
+        }
+        int leaderId = group.getLeaderId();
+        if (tail != null) {
+            leaderKnownMicros = clock.getMicros();
+        }
+        boolean obsolete = tail == null || (opened && openTerm != group.getTerm());
+        if (obsolete
+                && (leaderId != 0
+                        || clock.getMicros() - Math.max(leaderKnownMicros, stream.getOpenMicros())
+                                > ELECTION_WAIT_MICROS)) {
+            stream.redirect(leaderId);
+        }
+        if (stream.isEnded()) {
+            stream = null;
+        }
+    }
+}

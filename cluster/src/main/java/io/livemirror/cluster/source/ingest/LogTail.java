@@ -1,0 +1,76 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.log.raft.RaftGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Appends a leader's entries during one term, and tracks the state after the last one. */
+public final class LogTail {
+    private final RaftGroup group;
+    private final long term;
+    private SourceState state;
+    private long comparedCatalogVersion;
+
+    /** Starts from {@code state}, which follows from the whole of the leader's log. */
+    public LogTail(RaftGroup group, SourceState state) {
+        this.group = group;
+        this.state = state;
+        term = group.getTerm();
+    }
+
+    /** Returns whether this member still leads in the term in which the tail was created. */
+    public boolean isCurrent() {
+        return group.isLeader() && group.getTerm() == term;
+    }
+
+    public SourceState getState() {
+        return state;
+    }
+
+    /** Appends an entry and returns its index. */
+    public long append(SourceEntry entry, byte[] body) {
+        state = state.apply(entry);
+        return group.append(SourceEntryCodec.encode(entry), body);
+    }
+
+    /** Logs the differences between the tables of {@code catalog} and those of the log, unless the log's are newer. */
+    public void defineTables(Catalog catalog) {
+        if (catalog.version() <= Math.max(comparedCatalogVersion, state.catalogVersion())) {
+            return;
+        }
+        comparedCatalogVersion = catalog.version();
+        SortedMap<Integer, Integer> versions = new TreeMap<>();
+        List<TableSchema> changedSchemas = new ArrayList<>();
+        for (TableDefinition table : catalog.tables().values()) {
+            TableSchema schema = table.schema();
+            versions.put(schema.id(), schema.version());
+            if (state.tableVersions().getOrDefault(schema.id(), 0) < schema.version()) {
+                changedSchemas.add(schema);
+            }
+        }
+        if (!versions.equals(state.tableVersions())) {
+            List<Integer> droppedIds = state.tableVersions().keySet().stream()
+                    .filter(tableId -> !versions.containsKey(tableId))
+                    .toList();
+            append(
+                    new SourceEntry.Tables(catalog.version(), versions, droppedIds),
+                    SourceEntryCodec.encodeSchemas(changedSchemas));
+        }
+    }
+
+    long getLastIndex() {
+        return group.getLog().getLastIndex();
+    }
+
+    boolean hasBackpressure() {
+        return group.hasBackpressure();
+    }
+}

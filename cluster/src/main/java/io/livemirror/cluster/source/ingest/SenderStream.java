@@ -1,0 +1,188 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.source.IngestListener;
+import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceProgress;
+import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.log.wal.LogEntry;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One sender's stream. Its {@link IngestStream} methods run on the sender's thread, and the rest on the log thread. */
+public final class SenderStream implements IngestStream {
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+    /** What a queued batch costs besides its bytes, which also bounds the number of heartbeats. */
+    private static final int BATCH_OVERHEAD_BYTES = 256;
+
+    private final IngestListener listener;
+    private final BatchValidator validator;
+    private final Executor logExecutor;
+    private final SteadyClock clock;
+    private final BatchSequencer sequencer;
+    private final long openMicros;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final Queue<QueuedBatch> batches = new ArrayDeque<>();
+    private final Queue<Acknowledgement> acknowledgements = new ArrayDeque<>();
+    private Runnable inputListener = () -> {};
+    private @Nullable LivemirrorException inputError;
+    private @Nullable LivemirrorException rejection;
+    private long batchCount;
+    private volatile boolean inputEnded;
+    private boolean ended;
+
+    private record QueuedBatch(BatchValidator.ValidBatch batch, long receiptMicros) {}
+
+    /** The progress to report once the entry at {@code index} is saved. */
+    private record Acknowledgement(long index, SourceProgress progress, long batchCount, boolean opens) {}
+
+    public SenderStream(
+            IngestListener listener, BatchValidator validator, Executor logExecutor, SteadyClock clock, int nodeId) {
+        this.listener = listener;
+        this.validator = validator;
+        this.logExecutor = logExecutor;
+        this.clock = clock;
+        sequencer = new BatchSequencer(nodeId, clock);
+        openMicros = clock.getMicros();
+    }
+
+    @Override
+    public void appendBatch(byte[] encodedBatch) {
+        if (inputEnded) {
+            return;
+        }
+        try {
+            if (queuedBytes.addAndGet(encodedBatch.length + BATCH_OVERHEAD_BYTES) > MAX_QUEUED_BYTES) {
+                throw new LivemirrorException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the sender has more than %d bytes that are not saved".formatted(MAX_QUEUED_BYTES));
+            }
+            long receiptMicros = clock.getMicros();
+            QueuedBatch queued = new QueuedBatch(validator.validate(encodedBatch), receiptMicros);
+            submit(() -> batches.add(queued));
+        } catch (LivemirrorException e) {
+            inputEnded = true;
+            submit(() -> inputError = e);
+        }
+    }
+
+    @Override
+    public void close() {
+        inputEnded = true;
+        submit(this::markEnded);
+    }
+
+    /** Ends the stream, and names the node to try next. */
+    public void redirect(int leaderNodeId) {
+        if (!ended) {
+            markEnded();
+            listener.onNotLeader(leaderNodeId);
+        }
+    }
+
+    public void reject(LivemirrorException error) {
+        if (!ended) {
+            markEnded();
+            listener.onRejected(error);
+        }
+    }
+
+    void setInputListener(Runnable newInputListener) {
+        inputListener = newInputListener;
+    }
+
+    long getOpenMicros() {
+        return openMicros;
+    }
+
+    boolean isEnded() {
+        return ended;
+    }
+
+    boolean hasLoggedBatches() {
+        return batchCount > 0;
+    }
+
+    /** Returns whether the stream can still complete the transaction of which it has logged a part. */
+    boolean canCompleteTransaction() {
+        return !ended && rejection == null && sequencer.isInsideTransaction();
+    }
+
+    /**
+     * Abandons any incomplete transaction, and reports {@code tail} as the stream's starting point once that is saved,
+     * which also proves that no other leader has saved more.
+     */
+    void open(LogTail tail) {
+        tail.append(new SourceEntry.Abandon(), LogEntry.NO_BYTES);
+        acknowledgements.add(
+                new Acknowledgement(tail.getLastIndex(), tail.getState().progress(), 0, true));
+    }
+
+    /** Logs queued batches while there is no backpressure. */
+    void logBatches(LogTail tail) {
+        while (rejection == null && !batches.isEmpty() && !tail.hasBackpressure()) {
+            QueuedBatch queued = batches.remove();
+            byte[] encoded = queued.batch().encoded();
+            queuedBytes.addAndGet(-encoded.length - BATCH_OVERHEAD_BYTES);
+            tail.defineTables(queued.batch().catalog());
+            BatchSequencer.Result result =
+                    sequencer.sequenceBatch(tail.getState(), queued.batch().header(), queued.receiptMicros());
+            for (SourceEntry.Changes entry : result.entries()) {
+                tail.append(entry, entry.startIndex() < entry.endIndex() ? encoded : LogEntry.NO_BYTES);
+            }
+            rejection = result.error();
+            if (rejection == null) {
+                batchCount++;
+            }
+            acknowledgements.add(
+                    new Acknowledgement(tail.getLastIndex(), tail.getState().progress(), batchCount, false));
+        }
+        if (rejection == null && batches.isEmpty()) {
+            rejection = inputError;
+        }
+    }
+
+    /** Reports the progress up to {@code savedIndex}, and returns the error if that ends the stream. */
+    @Nullable
+    LivemirrorException acknowledge(long savedIndex) {
+        Acknowledgement latest = null;
+        while (!acknowledgements.isEmpty() && acknowledgements.element().index() <= savedIndex) {
+            Acknowledgement next = acknowledgements.remove();
+            if (next.opens()) {
+                listener.onOpened(next.progress().sequence(), next.progress().watermarkMicros());
+            } else {
+                latest = next;
+            }
+        }
+        if (latest != null) {
+            listener.onSaved(latest.progress().sequence(), latest.progress().watermarkMicros(), latest.batchCount());
+        }
+        if (ended || rejection == null || !acknowledgements.isEmpty()) {
+            return null;
+        }
+        reject(rejection);
+        return rejection;
+    }
+
+    private void markEnded() {
+        ended = true;
+        inputEnded = true;
+        batches.clear();
+        acknowledgements.clear();
+    }
+
+    private void submit(Runnable input) {
+        logExecutor.execute(() -> {
+            if (!ended) {
+                input.run();
+                inputListener.run();
+            }
+        });
+    }
+}

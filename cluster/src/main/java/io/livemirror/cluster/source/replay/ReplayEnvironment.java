@@ -1,0 +1,25 @@
+package io.livemirror.cluster.source.replay;
+
+import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.storage.StorageEngine;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * What replay runs on.
+ *
+ * @param replayExecutor runs the stores' single-writer work, and never blocks
+ * @param restoreExecutor runs blocking object store calls
+ * @param checkpointInterval how often a source with changes writes a checkpoint
+ * @param retainedLogBytes how much write-ahead log a source may hold before it writes a checkpoint early
+ */
+public record ReplayEnvironment(
+        StorageEngine storage,
+        SteadyClock clock,
+        RandomGenerator random,
+        Executor logExecutor,
+        Executor replayExecutor,
+        Executor restoreExecutor,
+        Duration checkpointInterval,
+        long retainedLogBytes) {}

@@ -1,0 +1,245 @@
+package io.livemirror.cluster.source.replay;
+
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.cluster.source.ingest.LogTail;
+import io.livemirror.log.raft.EntryReader;
+import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.storage.SourceStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds one store from its restore until it is closed, on the log thread. The store gets the fragments of a transaction
+ * only once the commit is saved, straight from the log, so a transaction need not fit in memory.
+ */
+public final class ReplaySession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
+    private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+    private static final long TICK_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+
+    private final RaftGroup group;
+    private final GroupLog log;
+    private final CommittedLog committed;
+    private final SteadyClock clock;
+    private final Replayer replayer;
+    private final EntryReader reader;
+    private final CheckpointSchedule schedule;
+    private final Queue<Upload> uploads = new ArrayDeque<>();
+    private final SourceEntry.@Nullable Checkpoint restoredCheckpoint;
+    private final long catchUpIndex;
+    private @Nullable SourceStore store;
+    private @Nullable Exception failure;
+    private @Nullable String checkpointError;
+    private long fedIndex;
+    private SourceState fedState;
+    private long abandonedIndex;
+    private long appliedIndex;
+    private SourceState appliedState;
+    private boolean applying;
+    private long nextTickMicros;
+
+    /** The index of the entry that makes this store the uploader, or 0; and the Raft term that logged it. */
+    private long uploadTerm;
+
+    private long uploadRaftTerm;
+
+    private record Upload(long uploadTerm, SourceEntry entry, byte[] body) {}
+
+    /** Starts restoring the newest committed checkpoint. */
+    public ReplaySession(RaftGroup group, CommittedLog committed, ReplayEnvironment environment) {
+        this.group = group;
+        this.committed = committed;
+        log = group.getLog();
+        clock = environment.clock();
+        reader = group.createReader();
+        schedule = new CheckpointSchedule(environment, committed, log);
+        restoredCheckpoint = committed.findCheckpoint();
+        catchUpIndex = committed.getBoundaryIndex();
+        fedIndex = restoredCheckpoint == null ? 0 : restoredCheckpoint.cutIndex();
+        fedState = SourceSnapshot.computeState(log, fedIndex);
+        appliedIndex = fedIndex;
+        appliedState = fedState;
+        replayer = new Replayer(group.getGroupId(), environment, fedIndex, new Events());
+        replayer.restore(restoredCheckpoint == null ? null : restoredCheckpoint.name());
+    }
+
+    /**
+     * Feeds committed entries to the store, and logs what it has uploaded.
+     *
+     * @param tail is null unless this member leads
+     */
+    public void process(@Nullable LogTail tail, long horizonMicros) {
+        if (store == null) {
+            return;
+        }
+        updateUploader(tail);
+        feedEntries();
+        if (clock.getMicros() >= nextTickMicros) {
+            nextTickMicros = clock.getMicros() + TICK_MICROS;
+            replayer.tick(horizonMicros, schedule.isDue() && uploadTerm > 0);
+        }
+    }
+
+    /** Returns the store once it holds everything that was saved before its restore began, or else null. */
+    public @Nullable SourceStore findCurrentStore() {
+        return applying && appliedIndex >= catchUpIndex ? store : null;
+    }
+
+    public @Nullable Exception getFailure() {
+        return failure;
+    }
+
+    public @Nullable String getCheckpointError() {
+        return checkpointError;
+    }
+
+    /** Returns whether the log has been truncated past the next entry to feed, so that only a restore can continue. */
+    public boolean isTruncated() {
+        return fedIndex < log.getSnapshot().index();
+    }
+
+    public long getFedIndex() {
+        return fedIndex;
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public SourceState getAppliedState() {
+        return appliedState;
+    }
+
+    /** Returns the size of the entries that could be applied and have not been. */
+    public long getBacklogBytes() {
+        return log.countBytes(appliedIndex, committed.getBoundaryIndex());
+    }
+
+    /** Closes the store, and then runs {@code continuation} on a thread that may block. */
+    public void close(Runnable continuation) {
+        replayer.close(continuation);
+    }
+
+    private void updateUploader(@Nullable LogTail tail) {
+        if (uploadTerm > 0 && (tail == null || uploadRaftTerm != group.getTerm())) {
+            uploadTerm = 0;
+            checkpointError = null;
+            replayer.stopUploading();
+        }
+        if (tail == null) {
+            uploads.clear();
+        } else if (group.canAppend()) {
+            if (uploadTerm == 0) {
+                uploadTerm = tail.append(new SourceEntry.AssignUploader(), LogEntry.NO_BYTES);
+                uploadRaftTerm = group.getTerm();
+            }
+            for (Upload upload = uploads.poll(); upload != null; upload = uploads.poll()) {
+                // A later uploader may already have deleted the files of an earlier term.
+                if (upload.uploadTerm() == uploadTerm) {
+                    tail.append(upload.entry(), upload.body());
+                    checkpointError = upload.entry() instanceof SourceEntry.Checkpoint ? null : checkpointError;
+                }
+            }
+        }
+    }
+
+    private void feedEntries() {
+        while (fedIndex < committed.getBoundaryIndex()
+                && log.countBytes(appliedIndex, fedIndex) < MAX_IN_FLIGHT_BYTES) {
+            List<LogEntry> entries = reader.read(fedIndex + 1, committed.getBoundaryIndex());
+            if (entries.isEmpty()) {
+                return;
+            }
+            List<Replayer.Item> items = new ArrayList<>(entries.size());
+            for (LogEntry logEntry : entries) {
+                fedIndex++;
+                if (!logEntry.membership()) {
+                    SourceEntry entry = SourceEntryCodec.decode(logEntry.header());
+                    if (!isSkipped(entry)) {
+                        items.add(new Replayer.Item(fedIndex, entry, logEntry.body(), fedIndex == uploadTerm));
+                    }
+                    fedState = fedState.apply(entry);
+                }
+            }
+            replayer.submit(new Replayer.Work(items, fedIndex, fedState));
+        }
+    }
+
+    /** Returns whether the entry at {@code fedIndex} is an abandoned fragment, or a checkpoint that the store has. */
+    private boolean isSkipped(SourceEntry entry) {
+        if (entry instanceof SourceEntry.Changes changes && changes.incomplete()) {
+            if (!fedState.insideTransaction()) {
+                abandonedIndex = findAbandonIndex();
+            }
+            return fedIndex < abandonedIndex;
+        }
+        return entry instanceof SourceEntry.Checkpoint checkpoint
+                && restoredCheckpoint != null
+                && checkpoint.cutIndex() <= restoredCheckpoint.cutIndex();
+    }
+
+    /** Returns the entry that abandons the transaction that starts at {@code fedIndex}, or 0 if it commits. */
+    private long findAbandonIndex() {
+        for (long index = fedIndex + 1; ; index++) {
+            SourceEntry entry = SourceEntryCodec.findEntry(log, index);
+            if (entry instanceof SourceEntry.Abandon || entry instanceof SourceEntry.Finish) {
+                return index;
+            }
+            if (entry instanceof SourceEntry.Changes changes && !changes.incomplete()) {
+                return 0;
+            }
+        }
+    }
+
+    private final class Events implements Replayer.Listener {
+        @Override
+        public void onRestored(SourceStore restored) {
+            store = restored;
+            // An empty unit of work publishes the watermark of the checkpoint.
+            replayer.submit(new Replayer.Work(List.of(), fedIndex, fedState));
+            group.markChanged();
+        }
+
+        @Override
+        public void onApplied(Replayer.Work work) {
+            applying = true;
+            appliedIndex = work.lastIndex();
+            appliedState = work.state();
+            group.markChanged();
+        }
+
+        @Override
+        public void onUploaded(long term, SourceEntry entry, byte[] body) {
+            uploads.add(new Upload(term, entry, body));
+            group.markChanged();
+        }
+
+        @Override
+        public void onCheckpointFailed(IOException cause) {
+            if (checkpointError == null) {
+                LOGGER.warn("Cannot write a checkpoint of sourceId={}: {}", group.getGroupId(), cause.toString());
+            }
+            checkpointError = "cannot write a checkpoint: " + cause;
+            schedule.postpone();
+        }
+
+        @Override
+        public void onFailed(Exception cause) {
+            failure = cause;
+            group.markChanged();
+        }
+    }
+}

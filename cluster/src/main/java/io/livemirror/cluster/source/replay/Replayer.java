@@ -1,0 +1,225 @@
+package io.livemirror.cluster.source.replay;
+
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.log.loop.SerialExecutor;
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StoreListener;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The single writer of one {@link SourceStore}, from its restore until it closes or fails. Its methods queue work for a
+ * replay thread and return at once.
+ */
+final class Replayer implements StoreListener {
+    private final int sourceId;
+    private final ReplayEnvironment environment;
+    private final Listener listener;
+    private final Executor executor;
+    private final Queue<Work> queuedWork = new ArrayDeque<>();
+    private final AtomicBoolean runScheduled = new AtomicBoolean();
+    private @Nullable SourceStore store;
+    private boolean closed;
+    private long appliedIndex;
+    private boolean insideTransaction;
+    private boolean checkpointDue;
+
+    /** The cut of the checkpoint that is being written or committed, or -1. */
+    private long checkpointCutIndex = -1;
+
+    /** One committed entry. {@code assignsThisStore} says whether an uploader assignment is for this store. */
+    record Item(long index, SourceEntry entry, byte[] body, boolean assignsThisStore) {}
+
+    /** The entries to apply up to {@code lastIndex}, after which the log has {@code state}. */
+    record Work(List<Item> items, long lastIndex, SourceState state) {}
+
+    /** Receives events on the log thread. */
+    interface Listener {
+        void onRestored(SourceStore store);
+
+        void onApplied(Work work);
+
+        /** Asks that an entry be logged if {@code uploadTerm} is still the latest. */
+        void onUploaded(long uploadTerm, SourceEntry entry, byte[] body);
+
+        void onCheckpointFailed(IOException cause);
+
+        /** Reports that the store could not be restored, or has been closed because of an error. */
+        void onFailed(Exception cause);
+    }
+
+    Replayer(int sourceId, ReplayEnvironment environment, long restoredIndex, Listener listener) {
+        this.sourceId = sourceId;
+        this.environment = environment;
+        this.listener = listener;
+        executor = new SerialExecutor(environment.replayExecutor());
+        appliedIndex = restoredIndex;
+    }
+
+    void restore(@Nullable String checkpointName) {
+        environment.restoreExecutor().execute(() -> {
+            try {
+                SourceStore restored = environment.storage().openStore(sourceId, checkpointName, this);
+                executor.execute(() -> {
+                    if (closed) {
+                        restored.close();
+                    } else {
+                        store = restored;
+                        report(() -> listener.onRestored(restored));
+                    }
+                });
+            } catch (IOException | RuntimeException e) {
+                report(() -> listener.onFailed(e));
+            }
+        });
+    }
+
+    void submit(Work work) {
+        execute(_ -> queuedWork.add(work));
+    }
+
+    void tick(long horizonMicros, boolean startsCheckpoint) {
+        execute(openStore -> {
+            openStore.advanceHorizon(horizonMicros);
+            checkpointDue = startsCheckpoint;
+        });
+    }
+
+    void stopUploading() {
+        execute(openStore -> setUploadTerm(openStore, 0));
+    }
+
+    /** Closes the store, and then runs {@code continuation} on the restore executor. */
+    void close(Runnable continuation) {
+        executor.execute(() -> {
+            closeStore();
+            environment.restoreExecutor().execute(continuation);
+        });
+    }
+
+    @Override
+    public void onWorkAvailable() {
+        if (runScheduled.compareAndSet(false, true)) {
+            execute(_ -> runScheduled.set(false));
+        }
+    }
+
+    @Override
+    public void onFilesUploaded(long uploadTerm, byte[] announcement) {
+        report(() -> listener.onUploaded(uploadTerm, new SourceEntry.Announcement(), announcement));
+    }
+
+    @Override
+    public void onCheckpointWritten(long uploadTerm, String checkpointName) {
+        if (checkpointCutIndex >= 0) {
+            SourceEntry entry = new SourceEntry.Checkpoint(checkpointCutIndex, checkpointName);
+            report(() -> listener.onUploaded(uploadTerm, entry, LogEntry.NO_BYTES));
+        }
+    }
+
+    @Override
+    public void onCheckpointFailed(long uploadTerm, IOException cause) {
+        endCheckpoint();
+        report(() -> listener.onCheckpointFailed(cause));
+    }
+
+    /** Runs {@code step}, then the queued work and the store's own work. */
+    private void execute(Consumer<SourceStore> step) {
+        executor.execute(() -> {
+            SourceStore openStore = store;
+            if (openStore == null) {
+                return;
+            }
+            try {
+                step.accept(openStore);
+                advance(openStore);
+            } catch (RuntimeException e) {
+                // The store may hold a part of a transaction, so its watermark must not advance again.
+                closeStore();
+                report(() -> listener.onFailed(e));
+            }
+        });
+    }
+
+    private void advance(SourceStore openStore) {
+        if (!queuedWork.isEmpty() && !openStore.isOverloaded()) {
+            applyWork(openStore, queuedWork.remove());
+        }
+        if (checkpointDue && checkpointCutIndex < 0 && !insideTransaction && openStore.startCheckpoint()) {
+            checkpointCutIndex = appliedIndex;
+        }
+        if (openStore.doWork() || (!queuedWork.isEmpty() && !openStore.isOverloaded())) {
+            onWorkAvailable();
+        }
+    }
+
+    private void applyWork(SourceStore openStore, Work work) {
+        for (Item item : work.items()) {
+            applyItem(openStore, item);
+        }
+        SourceState state = work.state();
+        openStore.advanceWatermark(
+                state.finished() ? Long.MAX_VALUE : state.progress().watermarkMicros());
+        appliedIndex = work.lastIndex();
+        insideTransaction = state.insideTransaction();
+        report(() -> listener.onApplied(work));
+    }
+
+    private void applyItem(SourceStore openStore, Item item) {
+        switch (item.entry()) {
+            case SourceEntry.Changes changes -> {
+                if (changes.startIndex() < changes.endIndex()) {
+                    openStore.applyBatch(ChangeBatchCodec.decode(
+                                    ByteBuffer.wrap(item.body()), (tableId, _) -> openStore.findSchema(tableId))
+                            .slice(changes.startIndex(), changes.endIndex())
+                            .raiseTimestamps(changes.timestampFloor()));
+                }
+            }
+            case SourceEntry.Tables tables -> {
+                tables.droppedTableIds().forEach(openStore::dropTable);
+                SourceEntryCodec.decodeSchemas(item.body()).forEach(openStore::defineTable);
+            }
+            case SourceEntry.AssignUploader _ -> setUploadTerm(openStore, item.assignsThisStore() ? item.index() : 0);
+            case SourceEntry.Announcement _ -> openStore.applyAnnouncement(item.body());
+            case SourceEntry.Checkpoint checkpoint -> {
+                openStore.onCheckpointCommitted(checkpoint.name());
+                endCheckpoint();
+            }
+            case SourceEntry.Abandon _, SourceEntry.Finish _ -> {}
+        }
+    }
+
+    private void setUploadTerm(SourceStore openStore, long uploadTerm) {
+        openStore.setUploadTerm(uploadTerm);
+        endCheckpoint();
+    }
+
+    private void endCheckpoint() {
+        checkpointCutIndex = -1;
+        checkpointDue = false;
+    }
+
+    private void closeStore() {
+        closed = true;
+        queuedWork.clear();
+        if (store != null) {
+            store.close();
+            store = null;
+        }
+    }
+
+    private void report(Runnable event) {
+        environment.logExecutor().execute(event);
+    }
+}

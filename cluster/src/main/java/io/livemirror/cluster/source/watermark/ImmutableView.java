@@ -1,0 +1,69 @@
+package io.livemirror.cluster.source.watermark;
+
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.cluster.source.entry.SteadyClock;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The watermarks of all sources at one moment. */
+final class ImmutableView implements WatermarkView {
+    /** Older timestamps count as this one in lag, so that differences cannot overflow. */
+    static final long OLDEST_MICROS = Long.MIN_VALUE / 8;
+
+    private final Int2ObjectHashMap<Source> sources;
+    private final long horizonMicros;
+    private final SteadyClock clock;
+
+    /** A source whose own clock is at least {@code clockOffsetMicros} ahead of this node's steady clock. */
+    record Source(SourceWatermark watermark, ReceiptHistory history, long clockOffsetMicros) {}
+
+    ImmutableView(Int2ObjectHashMap<Source> sources, long horizonMicros, SteadyClock clock) {
+        this.sources = sources;
+        this.horizonMicros = horizonMicros;
+        this.clock = clock;
+    }
+
+    @Override
+    public @Nullable SourceWatermark findSource(int sourceId) {
+        Source source = sources.get(sourceId);
+        return source == null ? null : source.watermark();
+    }
+
+    @Override
+    public long getHorizonMicros() {
+        return horizonMicros;
+    }
+
+    @Override
+    public Lag computeLag(int[] sourceIds, long snapshotMicros) {
+        long steadyMicros = clock.getMicros();
+        long wallMicros = clock.getWallMicros();
+        long boundedSnapshotMicros = Math.clamp(snapshotMicros, OLDEST_MICROS, -OLDEST_MICROS);
+        // This node's clock counts too: a backlog that delays all sources equally shows in none of theirs.
+        long advancedMicros = wallMicros;
+        long coveredMicros = steadyMicros;
+        long lowestWatermarkMicros = Long.MAX_VALUE;
+        int slowestSourceId = 0;
+        for (int sourceId : sourceIds) {
+            Source source = sources.get(sourceId);
+            if (source == null) {
+                return new Lag(Long.MAX_VALUE, sourceId, 0);
+            }
+            if (source.watermark().finished()) {
+                continue;
+            }
+            advancedMicros = Math.max(advancedMicros, steadyMicros + source.clockOffsetMicros());
+            coveredMicros = Math.min(coveredMicros, source.history().findCoveredMicros(boundedSnapshotMicros));
+            if (source.watermark().watermarkMicros() < lowestWatermarkMicros) {
+                lowestWatermarkMicros = source.watermark().watermarkMicros();
+                slowestSourceId = sourceId;
+            }
+        }
+        if (slowestSourceId == 0) {
+            return new Lag(0, 0, 0);
+        }
+        long lagMicros = Math.max(advancedMicros - boundedSnapshotMicros, steadyMicros - coveredMicros);
+        return new Lag(lagMicros, slowestSourceId, advancedMicros - wallMicros);
+    }
+}

@@ -1,0 +1,25 @@
+package io.livemirror.cluster.source.watermark;
+
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.entry.SourceProgress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one member of a source's group.
+ *
+ * @param serving whether the member answers queries; only then does {@code progress} say what it has applied
+ */
+public record ReplicaReport(
+        int sourceId,
+        int leaderNodeId,
+        boolean serving,
+        boolean finished,
+        SourceProgress progress,
+        long savedSequence,
+        long anomalyCount,
+        @Nullable String error) {
+    /** Returns the highest timestamp that can be pinned. */
+    long getPinnableMicros() {
+        return finished ? SourceWatermark.FINISHED_WATERMARK : progress.watermarkMicros();
+    }
+}

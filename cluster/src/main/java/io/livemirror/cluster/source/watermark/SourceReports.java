@@ -1,0 +1,109 @@
+package io.livemirror.cluster.source.watermark;
+
+import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.cluster.source.entry.SourceProgress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest report of each reachable member of one source. {@link WatermarkTable}'s lock guards it. */
+final class SourceReports {
+    private final int sourceId;
+    private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
+    private final ReceiptHistory history = new ReceiptHistory();
+    private @Nullable ReplicaReport highestServing;
+    private long clockOffsetMicros;
+    private ImmutableView.@Nullable Source published;
+
+    SourceReports(int sourceId) {
+        this.sourceId = sourceId;
+    }
+
+    /** Records a report whose receipt time is {@code receiptMicros} on this node's steady clock. */
+    void put(int nodeId, ReplicaReport report, long receiptMicros) {
+        reports.put(nodeId, report);
+        published = null;
+        if (report.serving()) {
+            SourceProgress progress = report.progress();
+            history.add(progress.commitMicros(), receiptMicros);
+            if (highestServing == null || report.getPinnableMicros() >= highestServing.getPinnableMicros()) {
+                highestServing = report;
+                clockOffsetMicros = Math.max(progress.watermarkMicros(), ImmutableView.OLDEST_MICROS) - receiptMicros;
+            }
+        }
+    }
+
+    void remove(int nodeId) {
+        if (reports.remove(nodeId) != null) {
+            published = null;
+        }
+    }
+
+    /** Returns the most advanced report that a serving replica has ever sent. */
+    @Nullable
+    ReplicaReport getHighestServing() {
+        return highestServing;
+    }
+
+    boolean isServedBy(int nodeId) {
+        ReplicaReport report = reports.get(nodeId);
+        return report != null && report.serving();
+    }
+
+    ImmutableView.@Nullable Source publish() {
+        if (published == null && highestServing != null) {
+            List<SourceWatermark.Replica> replicas = new ArrayList<>(2);
+            reports.forEach((nodeId, report) -> {
+                if (report.serving()) {
+                    replicas.add(new SourceWatermark.Replica(nodeId, report.getPinnableMicros()));
+                }
+            });
+            replicas.sort(Comparator.comparingLong(SourceWatermark.Replica::watermarkMicros)
+                    .reversed());
+            long watermarkMicros = replicas.isEmpty()
+                    ? highestServing.getPinnableMicros()
+                    : replicas.getFirst().watermarkMicros();
+            published = new ImmutableView.Source(
+                    new SourceWatermark(
+                            sourceId, watermarkMicros, watermarkMicros == SourceWatermark.FINISHED_WATERMARK, replicas),
+                    history,
+                    clockOffsetMicros);
+        }
+        return published;
+    }
+
+    SourceStatus computeStatus(WatermarkView view) {
+        int leaderNodeId = 0;
+        long savedSequence = highestServing == null ? 0 : highestServing.savedSequence();
+        String error = null;
+        for (Map.Entry<Integer, ReplicaReport> entry : reports.entrySet()) {
+            ReplicaReport report = entry.getValue();
+            leaderNodeId = report.leaderNodeId() == entry.getKey() ? entry.getKey() : leaderNodeId;
+            savedSequence = Math.max(savedSequence, report.savedSequence());
+            error = error == null ? report.error() : error;
+        }
+        if (highestServing == null) {
+            return new SourceStatus(
+                    sourceId, leaderNodeId, savedSequence, SourceWatermark.NO_WATERMARK, 0, 0, false, error);
+        }
+        long watermarkMicros = highestServing.progress().watermarkMicros();
+        long lagMicros = watermarkMicros == SourceWatermark.NO_WATERMARK
+                ? 0
+                : view.computeLag(new int[] {sourceId}, watermarkMicros).lagMicros();
+        return new SourceStatus(
+                sourceId,
+                leaderNodeId,
+                savedSequence,
+                watermarkMicros,
+                lagMicros,
+                highestServing.anomalyCount(),
+                highestServing.finished(),
+                error);
+    }
+}
