@@ -1,0 +1,151 @@
+package io.livemirror.workload.bench;
+
+import io.livemirror.server.cli.ErrorMessages;
+import io.livemirror.workload.driver.ChangeDriver;
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.LoadRun;
+import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.driver.ProgressMeter;
+import io.livemirror.workload.history.History;
+import io.livemirror.workload.history.HistoryChecker;
+import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the benchmark against a started cluster and fills its report. */
+public final class Benchmark {
+    private static final long PROGRESS_INTERVAL_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
+    private static final int SAMPLES_PER_TEMPLATE = 3;
+
+    private final BenchmarkSettings settings;
+    private final ClusterEndpoints endpoints;
+    private final @Nullable ManagedCluster cluster;
+    private final PrintStream progress;
+    private final Report report = new Report();
+
+    /** Creates a run against {@code endpoints}, which belong to {@code cluster} if it is local. */
+    public Benchmark(
+            BenchmarkSettings settings,
+            ClusterEndpoints endpoints,
+            @Nullable ManagedCluster cluster,
+            PrintStream progress) {
+        this.settings = settings;
+        this.endpoints = endpoints;
+        this.cluster = cluster;
+        this.progress = progress;
+    }
+
+    public Report runBenchmark() throws IOException, SQLException, InterruptedException {
+        report.putFigure("scenario", settings.scenario().toString());
+        History history = recordHistory();
+        if (cluster != null) {
+            // The oracle gets the nodes' processors and memory.
+            cluster.close();
+        }
+        progress.printf("Checking %,d answers%n", history.observations().size());
+        report.addChecks(HistoryChecker.checkHistory(history));
+        return report;
+    }
+
+    private History recordHistory() throws IOException, SQLException, InterruptedException {
+        try (LoadRun run = new LoadRun(
+                        endpoints,
+                        settings.workload(),
+                        settings.sourceIndexes(),
+                        settings.queryMix(),
+                        settings.tick(),
+                        progress);
+                ResourceMonitor monitor = new ResourceMonitor(endpoints, cluster)) {
+            run.loadRows();
+            run.startLoad(
+                    settings.startMicros(),
+                    settings.warmUp().plus(settings.duration()).dividedBy(SAMPLES_PER_TEMPLATE));
+            long measurementStartMicros = run.getStartMicros() + Timestamps.toMicros(settings.warmUp());
+            TimeWindow window = new TimeWindow(
+                    measurementStartMicros, measurementStartMicros + Timestamps.toMicros(settings.duration()));
+            run.scheduleEnd(window.endMicros());
+            if (settings.defect() != null) {
+                run.getChanges().getFeeds().getFirst().injectDefect(settings.defect(), window.interpolateTime(0.25));
+            }
+            ScenarioActivity activity = new ScenarioActivity(settings.scenario(), run, window, report);
+            ScanComparison comparison = new ScanComparison(run, report, progress);
+            FutureTask<Boolean> background = new FutureTask<>(() -> {
+                activity.runActivity();
+                if (settings.scenario() == Scenario.SCAN_COMPARISON) {
+                    comparison.timeUnderLoad(window);
+                }
+                return true;
+            });
+            Thread.ofPlatform().name("scenario").daemon().start(background);
+            PassCriteria criteria = new PassCriteria(window, monitor, report);
+            double changeRate = measureLoad(run, window, criteria);
+            awaitActivity(background);
+            History history = run.finishRun(List.of());
+            activity.evaluateRun(history.observations(), monitor);
+            List<Observation> observations = history.observations().stream()
+                    .filter(query -> activity.getDisruptions().stream()
+                            .noneMatch(disruption -> disruption.containsTime(query.scheduledMicros())))
+                    .toList();
+            criteria.evaluateLag(observations);
+            criteria.evaluateQueries(observations);
+            criteria.evaluateResources(changeRate, settings.memoryLimitBytes());
+            criteria.evaluateRewriteBacklog();
+            if (settings.scenario() == Scenario.SCAN_COMPARISON) {
+                comparison.compareWithDuckDb(cluster);
+            }
+            return history;
+        }
+    }
+
+    /** Reports progress until the window ends and all its changes are saved. Returns the rate that was achieved. */
+    private double measureLoad(LoadRun run, TimeWindow window, PassCriteria criteria) throws InterruptedException {
+        ChangeDriver changes = run.getChanges();
+        ProgressMeter meter = new ProgressMeter(run);
+        progress.println("Latencies are p50/p99. The first %d s are warm-up."
+                .formatted(settings.warmUp().toSeconds()));
+        reportProgressUntil(meter, window.startMicros());
+        changes.takeDelays();
+        long warmUpBackpressureCount = changes.getBackpressureCount();
+        reportProgressUntil(meter, window.endMicros());
+        long savedMicros = run.awaitChanges();
+        Workload workload = settings.workload();
+        double localShare = settings.sourceIndexes().stream()
+                .mapToDouble(workload::getSourceShare)
+                .sum();
+        double changeRate = changes.getChangeCount() / localShare * 1e6 / (savedMicros - run.getStartMicros());
+        boolean isDelayExpected =
+                settings.scenario() == Scenario.SOURCE_DOWN || settings.scenario() == Scenario.LARGE_TRANSACTION;
+        criteria.evaluateGenerator(
+                workload.rate(),
+                changeRate,
+                changes.takeDelays(),
+                changes.getBackpressureCount() - warmUpBackpressureCount,
+                isDelayExpected);
+        return changeRate;
+    }
+
+    private void reportProgressUntil(ProgressMeter meter, long endMicros) {
+        while (Timestamps.getCurrentMicros() < endMicros) {
+            long nextMicros = Timestamps.getCurrentMicros() + PROGRESS_INTERVAL_MICROS;
+            Timestamps.sleepUntil(endMicros - nextMicros < Timestamps.MICROS_PER_SECOND ? endMicros : nextMicros);
+            meter.finishInterval();
+            progress.println(meter.formatProgress());
+        }
+    }
+
+    private void awaitActivity(Future<Boolean> activity) throws InterruptedException {
+        try {
+            activity.get();
+        } catch (ExecutionException exception) {
+            report.requireCondition(false, "the scenario failed: %s", ErrorMessages.describe(exception));
+        }
+    }
+}

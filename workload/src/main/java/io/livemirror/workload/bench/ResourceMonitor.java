@@ -1,0 +1,180 @@
+package io.livemirror.workload.bench;
+
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.driver.QuerySession;
+import io.livemirror.workload.driver.ResultReader;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.query.Query;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Samples the nodes' resource use once a second, from the operating system, the metrics and the system tables. */
+final class ResourceMonitor implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final String TABLES_SQL =
+            "SELECT sum(live_row_count), sum(dead_row_count), sum(file_bytes), sum(rewrite_count)"
+                    + " FROM system.tables WHERE table_name <> 'hub_load' GROUP BY table_name";
+
+    private final ClusterEndpoints endpoints;
+    private final @Nullable ManagedCluster cluster;
+    private final QuerySession session;
+    private final HttpClient httpClient = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(TIMEOUT)
+            .build();
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
+    private final List<ResourceSample> samples = new CopyOnWriteArrayList<>();
+
+    /** Starts sampling. Without a local {@code cluster}, processor time and memory come from the nodes' metrics. */
+    ResourceMonitor(ClusterEndpoints endpoints, @Nullable ManagedCluster cluster) {
+        this.endpoints = endpoints;
+        this.cluster = cluster;
+        this.session = new QuerySession(endpoints, 0, new QuerySession.Settings(TIMEOUT, Duration.ZERO, true));
+        var _ = executor.scheduleWithFixedDelay(() -> samples.add(takeSample()), 0, 1, TimeUnit.SECONDS);
+    }
+
+    /** Returns the measured values of one field of the samples in {@code window}. */
+    double[] listValues(TimeWindow window, ToDoubleFunction<ResourceSample> field) {
+        return samples.stream()
+                .filter(sample -> window.containsTime(sample.timestampMicros()))
+                .mapToDouble(field)
+                .filter(Double::isFinite)
+                .toArray();
+    }
+
+    double computeMean(TimeWindow window, ToDoubleFunction<ResourceSample> field) {
+        return Arrays.stream(listValues(window, field)).average().orElse(Double.NaN);
+    }
+
+    double computeMaximum(TimeWindow window, ToDoubleFunction<ResourceSample> field) {
+        return Arrays.stream(listValues(window, field)).max().orElse(Double.NaN);
+    }
+
+    /** Returns the increase per second of a cumulative field. */
+    double computeRate(TimeWindow window, ToDoubleFunction<ResourceSample> field) {
+        double[] values = listValues(window, field);
+        double[] times = listValues(
+                window, sample -> Double.isFinite(field.applyAsDouble(sample)) ? sample.timestampMicros() : Double.NaN);
+        int last = Math.min(values.length, times.length) - 1;
+        return last < 1 ? Double.NaN : (values[last] - values[0]) * 1e6 / (times[last] - times[0]);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        httpClient.shutdownNow();
+        session.close();
+    }
+
+    private ResourceSample takeSample() {
+        List<List<String>> tables = readTables();
+        List<String> metrics =
+                endpoints.httpAddresses().stream().map(this::fetchMetrics).toList();
+        double[] tableSums = IntStream.range(0, 4)
+                .mapToDouble(index -> tables.isEmpty() ? Double.NaN : Query.sumColumn(tables, index))
+                .toArray();
+        double diskBytes = cluster == null ? Double.NaN : cluster.measureDiskBytes();
+        List<ProcessHandle> processes = cluster == null ? List.of() : cluster.listProcesses();
+        return new ResourceSample(
+                Timestamps.getCurrentMicros(),
+                cluster == null
+                        ? metrics.stream()
+                                .mapToDouble(text -> sumValues(text, "process_cpu_time_ns_total") / 1e9)
+                                .sum()
+                        : processes.stream()
+                                .mapToDouble(ResourceMonitor::readCpuSeconds)
+                                .sum(),
+                readCpuSeconds(ProcessHandle.current()),
+                (cluster == null
+                                ? metrics.stream()
+                                        .mapToDouble(text -> sumValues(text, "livemirror_anonymous_memory_bytes"))
+                                : processes.stream()
+                                        .mapToDouble(process -> 1024
+                                                * sumValues(
+                                                        readProcessFile(process, "status"), "(?:RssAnon|RssShmem):")))
+                        .max()
+                        .orElse(Double.NaN),
+                metrics.stream()
+                        .mapToDouble(text -> sumValues(text, "livemirror_log_written_bytes_total"))
+                        .sum(),
+                cluster == null
+                        ? Double.NaN
+                        : processes.stream()
+                                .mapToDouble(process -> sumValues(readProcessFile(process, "io"), "write_bytes:"))
+                                .sum(),
+                diskBytes,
+                tableSums[0],
+                tableSums[1],
+                tables.isEmpty()
+                        ? Double.NaN
+                        : tables.stream()
+                                .mapToDouble(
+                                        row -> Math.max(0, Long.parseLong(row.get(1)) - Long.parseLong(row.get(0)) / 2))
+                                .sum(),
+                tableSums[2],
+                tableSums[3]);
+    }
+
+    private List<List<String>> readTables() {
+        try {
+            return ResultReader.queryRows(session.getConnection(), TABLES_SQL);
+        } catch (SQLException exception) {
+            return List.of();
+        }
+    }
+
+    private String fetchMetrics(String address) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))
+                .timeout(TIMEOUT)
+                .build();
+        return httpClient
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .thenApply(HttpResponse::body)
+                .exceptionally(_ -> "")
+                .join();
+    }
+
+    private static double readCpuSeconds(ProcessHandle process) {
+        return process.info()
+                .totalCpuDuration()
+                .map(duration -> duration.toNanos() / 1e9)
+                .orElse(Double.NaN);
+    }
+
+    private static String readProcessFile(ProcessHandle process, String name) {
+        try {
+            return Files.readString(Path.of("/proc", Long.toString(process.pid()), name));
+        } catch (IOException exception) {
+            return "";
+        }
+    }
+
+    /** Sums the numbers on the lines of {@code text} that start with {@code namePattern}. Returns NaN if none does. */
+    private static double sumValues(String text, String namePattern) {
+        return Pattern.compile("^" + namePattern + "(?:\\{.*})?\\s+([-+0-9.E]+)", Pattern.MULTILINE)
+                .matcher(text)
+                .results()
+                .mapToDouble(match -> Double.parseDouble(match.group(1)))
+                .reduce(Double::sum)
+                .orElse(Double.NaN);
+    }
+}

@@ -1,0 +1,53 @@
+package io.livemirror.workload.bench;
+
+import io.livemirror.workload.model.ChangeMix;
+import io.livemirror.workload.model.Timestamps;
+import java.util.Locale;
+
+/** A variation of the benchmark that stresses one failure mode. */
+public enum Scenario {
+    DEFAULT,
+    /** Deletes as many rows as it inserts, so that a long run fits the disk. */
+    SOAK,
+    /** Updates 1,000 parcels up to 1,000 times a second each. */
+    HOT_ROWS,
+    /** Holds one scan open for the whole measurement. */
+    LONG_SCAN,
+    /** Holds 60 scans open, each at its own snapshot. */
+    OVERLAPPING_SCANS,
+    /** Keeps 60 analyst scans running at once. */
+    CONCURRENT_SCANS,
+    /** Deletes, updates and changes keys in files that are being rewritten, and audits whole tables meanwhile. */
+    REWRITE_RACE,
+    /** Silences one source for half of the measurement. */
+    SOURCE_DOWN,
+    /** Commits a bulk transaction once a minute. */
+    LARGE_TRANSACTION,
+    /** Sends all changes through one source. */
+    SINGLE_SOURCE,
+    /** Times each query without the cache: under load, idle, and in DuckDB. */
+    SCAN_COMPARISON;
+
+    private static final int HOT_ROW_COUNT = 1_000;
+    private static final double HOT_ROW_RATE = 1_000_000;
+    /** Leaves some changes for {@code hub_load}, which the probes check. */
+    private static final double MAX_HOT_ROW_SHARE = 0.95;
+
+    /** Returns the name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public ChangeMix createChangeMix(long rate, int bulkChangeCount) {
+        return switch (this) {
+            case SOAK, LONG_SCAN, OVERLAPPING_SCANS -> ChangeMix.SOAK;
+            case HOT_ROWS ->
+                ChangeMix.SOAK.withHotRows(Math.min(MAX_HOT_ROW_SHARE, HOT_ROW_RATE / rate), HOT_ROW_COUNT);
+            case REWRITE_RACE -> ChangeMix.SOAK.withKeyChanges();
+            case LARGE_TRANSACTION ->
+                ChangeMix.DEFAULT.withBulkTransactions(bulkChangeCount, Timestamps.MICROS_PER_MINUTE);
+            default -> ChangeMix.DEFAULT;
+        };
+    }
+}

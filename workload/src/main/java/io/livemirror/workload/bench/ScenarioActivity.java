@@ -1,0 +1,224 @@
+package io.livemirror.workload.bench;
+
+import io.livemirror.workload.driver.LoadRun;
+import io.livemirror.workload.driver.QueryDriver;
+import io.livemirror.workload.driver.QuerySession;
+import io.livemirror.workload.driver.SlowScan;
+import io.livemirror.workload.driver.SourceFeed;
+import io.livemirror.workload.history.Distribution;
+import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.ChangeMix;
+import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.query.QueryRole;
+import io.livemirror.workload.query.QueryTemplate;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** What a scenario does beside the ordinary load, and the criteria that it adds. */
+final class ScenarioActivity {
+    private static final int SCAN_COUNT = 60;
+    private static final int DOWN_SOURCE_INDEX = 1;
+    private static final double MAX_GROWTH_FACTOR = 1.2;
+    private static final long BULK_WINDOW_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
+    private static final double MAX_BULK_DELAY_MILLIS_PER_MILLION_CHANGES = 1_000;
+
+    private final Scenario scenario;
+    private final LoadRun run;
+    private final TimeWindow window;
+    private final Report report;
+    private final List<TimeWindow> disruptions = new CopyOnWriteArrayList<>();
+
+    ScenarioActivity(Scenario scenario, LoadRun run, TimeWindow window, Report report) {
+        this.scenario = scenario;
+        this.run = run;
+        this.window = window;
+        this.report = report;
+    }
+
+    /** Returns the intervals in which the scenario delays visibility on purpose, so that the lag limit does not apply. */
+    List<TimeWindow> getDisruptions() {
+        return disruptions;
+    }
+
+    /** Runs during the measurement, and returns when its work is complete. */
+    void runActivity() throws SQLException, InterruptedException {
+        Timestamps.sleepUntil(window.startMicros());
+        switch (scenario) {
+            case LONG_SCAN -> runSlowScans(1);
+            case OVERLAPPING_SCANS -> runSlowScans(SCAN_COUNT);
+            case CONCURRENT_SCANS -> runConcurrentScans();
+            case REWRITE_RACE -> auditRepeatedly();
+            case SOURCE_DOWN -> silenceSource();
+            default -> {}
+        }
+    }
+
+    /** Applies the criteria that need the whole run's observations and samples. */
+    void evaluateRun(List<Observation> observations, ResourceMonitor monitor) {
+        switch (scenario) {
+            case HOT_ROWS -> evaluateGrowth(observations, monitor);
+            case LARGE_TRANSACTION -> evaluateBulkDelay(observations);
+            case REWRITE_RACE ->
+                report.requireCondition(
+                        monitor.computeRate(window, ResourceSample::rewriteCount) > 0,
+                        "no file was rewritten; use fewer --rows or a longer --duration");
+            default -> {}
+        }
+    }
+
+    /** Scans start throughout the first half of the window, and all end with it. */
+    private void runSlowScans(int scanCount) {
+        List<Observation> scans = runInParallel(scanCount, index -> {
+            Timestamps.sleepUntil(window.interpolateTime(0.5 * index / scanCount));
+            return List.of(SlowScan.runExport(run, index, window.endMicros()));
+        });
+        report.putFigure("longest_scan_seconds", Distribution.ofLatency(scans).getPercentile(100) / 1000);
+        requireAnswers(scans);
+    }
+
+    private void runConcurrentScans() {
+        List<QueryTemplate> templates = QueryTemplate.listByRole(QueryRole.ANALYST);
+        AtomicLong nextScanNumber = new AtomicLong();
+        List<Observation> scans = runInParallel(SCAN_COUNT, index -> {
+            List<Observation> completed = new ArrayList<>();
+            try (QuerySession session = new QuerySession(
+                    run.getEndpoints(),
+                    index,
+                    new QuerySession.Settings(QueryDriver.ANALYST_TIMEOUT, Duration.ZERO, true))) {
+                while (window.containsTime(Timestamps.getCurrentMicros())
+                        && (completed.isEmpty() || completed.getLast().answer() != null)) {
+                    long scanNumber = nextScanNumber.incrementAndGet();
+                    QueryTemplate template = templates.get((int) (scanNumber % templates.size()));
+                    completed.add(session.executeQuery(
+                            template, -scanNumber, Timestamps.getCurrentMicros(), scanNumber <= templates.size()));
+                }
+            }
+            return completed;
+        });
+        scans.forEach(run::recordObservation);
+        report.putFigure(
+                "concurrent_scans_per_second", scans.size() * 1e6 / (window.endMicros() - window.startMicros()));
+    }
+
+    private void auditRepeatedly() throws SQLException {
+        int auditCount = 15;
+        for (int index = 0; index < auditCount && window.containsTime(Timestamps.getCurrentMicros()); index++) {
+            Timestamps.sleepUntil(window.interpolateTime((double) index / auditCount));
+            run.auditTable(
+                    Table.LARGE_TABLES.get(index % Table.LARGE_TABLES.size()),
+                    index / Table.LARGE_TABLES.size(),
+                    run.getStartMicros());
+        }
+    }
+
+    private void silenceSource() throws InterruptedException {
+        List<SourceFeed> feeds = run.getChanges().getFeeds();
+        SourceFeed downFeed = feeds.get(DOWN_SOURCE_INDEX % feeds.size());
+        TimeWindow outage = window.selectPart(0.1, 0.6);
+        Timestamps.sleepUntil(outage.startMicros());
+        downFeed.setPaused(true);
+        Timestamps.sleepUntil(outage.endMicros());
+        double saveDelayMillis = feeds.stream()
+                .filter(feed -> feed.getSourceIndex() != downFeed.getSourceIndex())
+                .map(feed -> feed.readAcknowledgement(false))
+                .mapToDouble(saved -> (saved.observedMicros() - saved.watermarkMicros()) / 1000.0)
+                .max()
+                .orElse(0);
+        downFeed.setPaused(false);
+        report.putFigure("other_sources_save_delay_ms", saveDelayMillis);
+        report.requireCondition(
+                saveDelayMillis < 1_000, "other sources were saved %.0f ms late while one was down", saveDelayMillis);
+        boolean hasRecovered = false;
+        try (QuerySession session = new QuerySession(
+                run.getEndpoints(),
+                0,
+                new QuerySession.Settings(Duration.ofSeconds(10), QueryDriver.FRESHNESS_LIMIT, true))) {
+            while (!hasRecovered && window.containsTime(Timestamps.getCurrentMicros())) {
+                Thread.sleep(100);
+                hasRecovered = session.executeQuery(QueryTemplate.PROBE, 0, Timestamps.getCurrentMicros(), false)
+                                .answer()
+                        != null;
+            }
+        }
+        long recoveredMicros = Timestamps.getCurrentMicros();
+        report.putFigure("recovery_seconds", (recoveredMicros - outage.endMicros()) / 1e6);
+        report.requireCondition(hasRecovered, "freshness did not return after the source came back");
+        disruptions.add(new TimeWindow(outage.startMicros(), recoveredMicros + Timestamps.MICROS_PER_SECOND));
+    }
+
+    private void evaluateBulkDelay(List<Observation> observations) {
+        ChangeMix mix = run.getWorkload().mix();
+        List<Observation> probes = new ArrayList<>();
+        for (long micros = run.getStartMicros() + ChangeMix.FIRST_BULK_MICROS;
+                micros < window.endMicros();
+                micros += mix.bulkIntervalMicros()) {
+            disruptions.add(new TimeWindow(micros, micros + BULK_WINDOW_MICROS));
+            if (window.containsTime(micros)) {
+                probes.addAll(disruptions.getLast().selectObservations(observations, QueryRole.PROBE));
+            }
+        }
+        double delayMillis = Distribution.ofLag(probes).getPercentile(100);
+        report.putFigure("bulk_visibility_delay_ms", delayMillis);
+        report.requireCondition(
+                !probes.isEmpty(), "no bulk transaction fell in the measurement; use a --duration of 1m or more");
+        report.requireCondition(
+                delayMillis < MAX_BULK_DELAY_MILLIS_PER_MILLION_CHANGES * Math.max(1, mix.bulkChangeCount() / 1e6),
+                "a transaction of %d changes delayed visibility by %.0f ms",
+                mix.bulkChangeCount(),
+                delayMillis);
+    }
+
+    /** Compares the last minute with the second, or with the first if the run has only two. */
+    private void evaluateGrowth(List<Observation> observations, ResourceMonitor monitor) {
+        List<TimeWindow> minutes = window.splitIntoMinutes();
+        TimeWindow early = minutes.get(minutes.size() > 2 ? 1 : 0);
+        Map<String, ToDoubleFunction<TimeWindow>> measures = new LinkedHashMap<>();
+        measures.put(
+                "dashboard_latency",
+                minute -> Distribution.ofLatency(minute.selectObservations(observations, QueryRole.DASHBOARD))
+                        .getPercentile(50));
+        measures.put("memory", minute -> monitor.computeMean(minute, ResourceSample::memoryBytes));
+        measures.put("disk", minute -> monitor.computeMean(minute, ResourceSample::diskBytes));
+        measures.forEach((name, measure) -> {
+            double factor = measure.applyAsDouble(minutes.getLast()) / measure.applyAsDouble(early);
+            report.putFigure(name + "_growth_factor", factor);
+            report.requireCondition(
+                    Double.isNaN(factor) || factor <= MAX_GROWTH_FACTOR, "%s grew by a factor of %.2f", name, factor);
+        });
+    }
+
+    private void requireAnswers(List<Observation> scans) {
+        scans.stream()
+                .filter(scan -> scan.answer() == null)
+                .limit(1)
+                .forEach(scan -> report.requireCondition(
+                        false,
+                        "%s failed with %s: %s",
+                        scan.formatDescription(),
+                        String.valueOf(scan.sqlState()),
+                        String.valueOf(scan.errorMessage())));
+    }
+
+    private static List<Observation> runInParallel(int clientCount, IntFunction<List<Observation>> client) {
+        try (ExecutorService executor =
+                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
+            List<CompletableFuture<List<Observation>>> results = IntStream.range(0, clientCount)
+                    .mapToObj(index -> CompletableFuture.supplyAsync(() -> client.apply(index), executor))
+                    .toList();
+            return results.stream().flatMap(result -> result.join().stream()).toList();
+        }
+    }
+}

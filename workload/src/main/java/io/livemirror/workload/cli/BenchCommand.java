@@ -1,0 +1,140 @@
+package io.livemirror.workload.cli;
+
+import io.livemirror.server.cli.Subcommand;
+import io.livemirror.server.config.NodeConfig;
+import io.livemirror.workload.bench.Benchmark;
+import io.livemirror.workload.bench.BenchmarkSettings;
+import io.livemirror.workload.bench.Scenario;
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.driver.QueryMix;
+import io.livemirror.workload.generator.InjectedDefect;
+import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.peer.DuckDbPeer;
+import io.livemirror.workload.peer.Peer;
+import io.livemirror.workload.peer.PeerBenchmark;
+import io.livemirror.workload.peer.PostgresPeer;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code livemirror bench}. */
+@Command(
+        name = "bench",
+        description = "Measures freshness lag and query latency at a fixed change rate, and checks every answer.")
+public final class BenchCommand implements Subcommand, Callable<Integer> {
+    private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 16;
+
+    @Option(names = "--rate", description = "Changes per second, in all sources.")
+    long rate = 1_800_000;
+
+    @Option(
+            names = "--duration",
+            converter = DurationConverter.class,
+            defaultValue = "5m",
+            description = "The measured time, after the warm-up.")
+    Duration duration = Duration.ZERO;
+
+    @Option(
+            names = "--warm-up",
+            converter = DurationConverter.class,
+            defaultValue = "30s",
+            description = "The time under load before the measurement.")
+    Duration warmUp = Duration.ZERO;
+
+    @Option(names = "--rows", description = "The number of preloaded rows.")
+    long rowCount = 200_000_000;
+
+    @Option(names = "--scenario", description = "One of: ${COMPLETION-CANDIDATES}.")
+    Scenario scenario = Scenario.DEFAULT;
+
+    @Option(names = "--bulk-size", description = "The changes per bulk transaction in the large-transaction scenario.")
+    int bulkChangeCount = 1_000_000;
+
+    @Option(names = "--no-queries", description = "Runs only the lag probes.")
+    boolean omitsQueries;
+
+    @Option(names = "--no-cache", description = "Turns aggregate_cache off for dashboards and analysts.")
+    boolean omitsCache;
+
+    @Option(
+            names = "--inject",
+            description = "Corrupts one transaction, which must fail the run. One of: ${COMPLETION-CANDIDATES}.")
+    @Nullable
+    InjectedDefect defect;
+
+    @Option(
+            names = "--peer",
+            paramLabel = "PEER",
+            description = "Sends the changes to 'duckdb', or to a PostgreSQL JDBC URL, instead.")
+    @Nullable
+    String peerName;
+
+    @Option(names = "--peer-connections", description = "The number of connections that apply changes to PostgreSQL.")
+    int peerConnectionCount = 16;
+
+    @Mixin
+    WorkloadOptions workloadOptions = new WorkloadOptions();
+
+    @Mixin
+    TargetOptions target = new TargetOptions();
+
+    @Mixin
+    ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        WorkloadOptions.checkOption(rate > 0, "--rate is " + rate + ", expected a positive value");
+        WorkloadOptions.checkOption(duration.toSeconds() >= 5, "--duration must be at least 5s");
+        if (scenario == Scenario.SINGLE_SOURCE) {
+            workloadOptions.sourceCount = 1;
+        }
+        Workload workload =
+                workloadOptions.createWorkload(rowCount, rate, scenario.createChangeMix(rate, bulkChangeCount));
+        if (peerName != null) {
+            try (Peer peer = peerName.equalsIgnoreCase("duckdb")
+                    ? new DuckDbPeer()
+                    : new PostgresPeer(peerName, peerConnectionCount)) {
+                return target.finishReport(new PeerBenchmark(peer, workload, System.out)
+                        .runBenchmark(warmUp, duration, workloadOptions.tick));
+            }
+        }
+        BenchmarkSettings settings = createSettings(workload);
+        if (target.servers != null) {
+            return target.finishReport(
+                    new Benchmark(settings, ClusterEndpoints.fromIngestAddresses(target.servers), null, System.out)
+                            .runBenchmark());
+        }
+        try (ManagedCluster cluster = clusterOptions.startCluster(
+                clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES), target.divideCpus())) {
+            return target.finishReport(
+                    new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark());
+        }
+    }
+
+    private BenchmarkSettings createSettings(Workload workload) {
+        QueryMix queryMix = omitsQueries || scenario == Scenario.SCAN_COMPARISON
+                ? QueryMix.PROBES_ONLY
+                : QueryMix.DEFAULT.withAggregateCache(!omitsCache);
+        boolean hasMemoryLimit = target.servers == null || clusterOptions.memory != null;
+        long memoryLimitBytes = hasMemoryLimit
+                ? NodeConfig.parseMemory(clusterOptions.getMemory(MAX_DEFAULT_MEMORY_GIBIBYTES))
+                : Long.MAX_VALUE;
+        return new BenchmarkSettings(
+                scenario,
+                workload,
+                queryMix,
+                warmUp,
+                duration,
+                workloadOptions.tick,
+                memoryLimitBytes,
+                defect,
+                workloadOptions.listSourceIndexes(),
+                workloadOptions.getStartMicros());
+    }
+}

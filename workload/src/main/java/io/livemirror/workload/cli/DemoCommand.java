@@ -1,0 +1,119 @@
+package io.livemirror.workload.cli;
+
+import io.livemirror.server.cli.Subcommand;
+import io.livemirror.server.local.FreePorts;
+import io.livemirror.server.local.LocalClusterOptions;
+import io.livemirror.workload.driver.LoadRun;
+import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.driver.ProgressMeter;
+import io.livemirror.workload.driver.QueryDriver;
+import io.livemirror.workload.driver.QueryMix;
+import io.livemirror.workload.driver.QuerySession;
+import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.ChangeMix;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.query.QueryTemplate;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code livemirror demo}. */
+@Command(
+        name = "demo",
+        description = "Starts 3 nodes and a generator sized to this machine, and shows the lag and a live query.")
+public final class DemoCommand implements Subcommand, Callable<Integer> {
+    private static final int PREFERRED_BASE_PORT = 5440;
+    private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 4;
+    private static final QueryMix QUERY_MIX = new QueryMix(3, 0, 0, 0, true);
+
+    @Option(
+            names = "--duration",
+            converter = DurationConverter.class,
+            defaultValue = "30s",
+            description = "How long to run.")
+    Duration duration = Duration.ZERO;
+
+    @Option(names = "--rate", description = "Changes per second. The default depends on the machine.")
+    @Nullable
+    Long rate;
+
+    @Mixin
+    ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        if (clusterOptions.basePort == null && FreePorts.isRangeFree(PREFERRED_BASE_PORT)) {
+            clusterOptions.basePort = PREFERRED_BASE_PORT;
+        }
+        LocalClusterOptions options = clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        long machineRate = Math.min(1_000_000, coreCount < 8 ? 5_000L * coreCount : 20_000L * coreCount);
+        Workload workload = new Workload(
+                1,
+                Math.clamp(3L * coreCount, 8, 48),
+                10 * machineRate,
+                rate == null ? machineRate : rate,
+                ChangeMix.DEFAULT,
+                Timestamps.getCurrentMicros());
+        PrintStream output = System.out;
+        try (ManagedCluster cluster = clusterOptions.startCluster(options, null);
+                LoadRun run = new LoadRun(
+                        cluster.getEndpoints(),
+                        workload,
+                        IntStream.range(0, workload.sourceCount()).boxed().toList(),
+                        QUERY_MIX,
+                        Duration.ofMillis(5),
+                        output);
+                QuerySession session = new QuerySession(
+                        cluster.getEndpoints(),
+                        0,
+                        new QuerySession.Settings(QueryDriver.ANALYST_TIMEOUT, Duration.ZERO, true))) {
+            run.loadRows();
+            output.printf(
+                    """
+
+                    %d sources commit %,d changes/s to the tables parcel, orders, scan_event and hub_load.
+                      Connect:  psql -h 127.0.0.1 -p %3$d -U livemirror livemirror   (or: bin/livemirror sql --port %3$d)
+                      Console:  http://%4$s/
+                      Query:    %5$s
+
+                    """,
+                    workload.sourceCount(),
+                    workload.rate(),
+                    options.basePort(),
+                    cluster.getEndpoints().httpAddresses().getFirst(),
+                    QueryTemplate.STUCK_PARCELS.createQuery(0).formatSql());
+            run.startLoad(0, duration);
+            ProgressMeter meter = new ProgressMeter(run);
+            for (long second = 1; second <= duration.toSeconds(); second++) {
+                Timestamps.sleepUntil(run.getStartMicros() + second * Timestamps.MICROS_PER_SECOND);
+                meter.finishInterval();
+                output.println(meter.formatRateAndLag() + "  " + queryStuckParcels(session));
+            }
+        }
+        output.println("Stopped the nodes.");
+        return 0;
+    }
+
+    private static String queryStuckParcels(QuerySession session) {
+        Observation observation =
+                session.executeQuery(QueryTemplate.STUCK_PARCELS, 0, Timestamps.getCurrentMicros(), false);
+        Observation.Answer answer = observation.answer();
+        if (answer == null) {
+            return "the query failed: " + observation.errorMessage();
+        }
+        return "%,9d stuck parcels as of %d ms before the query, which took %d ms"
+                .formatted(
+                        answer.totals()[0],
+                        Math.max(0, observation.sentMicros() - answer.snapshotMicros()) / 1000,
+                        (observation.receivedMicros() - observation.sentMicros()) / 1000);
+    }
+}

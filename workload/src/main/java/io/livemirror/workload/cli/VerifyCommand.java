@@ -1,0 +1,106 @@
+package io.livemirror.workload.cli;
+
+import io.livemirror.server.cli.Subcommand;
+import io.livemirror.server.local.LocalClusterOptions;
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.history.History;
+import io.livemirror.workload.verify.Fault;
+import io.livemirror.workload.verify.FaultReport;
+import io.livemirror.workload.verify.FaultTest;
+import io.livemirror.workload.verify.NodeFaults;
+import io.livemirror.workload.verify.PeerNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code livemirror verify}. */
+@Command(
+        name = "verify",
+        description = "Injects faults into a cluster under load, and checks what clients saw against each promise.")
+public final class VerifyCommand implements Subcommand, Callable<Integer> {
+    private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 8;
+
+    @Option(names = "--rate", description = "Changes per second. The default is 10,000 per core.")
+    long rate = 10_000L * Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--rows", description = "The number of preloaded rows.")
+    long rowCount = 2_000_000;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "FAULT",
+            description =
+                    "The schedule, from: ${COMPLETION-CANDIDATES}. The default is all of them, or only redelivery with --servers.")
+    @Nullable
+    List<Fault> faults;
+
+    @Option(
+            names = "--duration",
+            converter = DurationConverter.class,
+            defaultValue = "0s",
+            description = "The least time under load. A local cluster repeats the schedule until then.")
+    Duration duration = Duration.ZERO;
+
+    @Option(
+            names = "--history",
+            paramLabel = "FILE",
+            description = "Writes the history to FILE, as gzip-compressed JSON.")
+    @Nullable
+    Path historyFile;
+
+    @Option(names = "--check", paramLabel = "FILE", description = "Only checks a history that an earlier run wrote.")
+    @Nullable
+    Path checkedFile;
+
+    @Mixin
+    WorkloadOptions workloadOptions = new WorkloadOptions();
+
+    @Mixin
+    TargetOptions target = new TargetOptions();
+
+    @Mixin
+    ClusterOptions clusterOptions = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        History history = checkedFile == null ? recordHistory() : History.readFile(checkedFile);
+        if (historyFile != null) {
+            history.writeFile(historyFile);
+        }
+        return target.finishReport(new FaultReport(history, System.out).createReport());
+    }
+
+    private History recordHistory() throws IOException, SQLException, InterruptedException {
+        WorkloadOptions.checkOption(
+                workloadOptions.startTime == null, "verify generates all sources itself and takes no --start-time");
+        List<Fault> schedule =
+                faults != null ? faults : target.servers == null ? List.of(Fault.values()) : List.of(Fault.REDELIVERY);
+        FaultTest test = new FaultTest(
+                workloadOptions.createWorkload(rowCount, rate, FaultTest.createChangeMix(schedule, rate)),
+                schedule,
+                duration,
+                workloadOptions.tick,
+                System.out);
+        if (target.servers != null) {
+            WorkloadOptions.checkOption(
+                    schedule.stream().allMatch(Fault.REDELIVERY::equals),
+                    "with --servers, the only supported fault is redelivery");
+            return test.recordHistory(ClusterEndpoints.fromIngestAddresses(target.servers), null);
+        }
+        LocalClusterOptions options = clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES);
+        try (PeerNetwork network = new PeerNetwork(options, schedule.contains(Fault.PARTITION));
+                ManagedCluster cluster = clusterOptions.startCluster(
+                        options.withPeerProxyPorts(network.getProxyPorts()), target.divideCpus())) {
+            return test.recordHistory(cluster.getEndpoints(), new NodeFaults(cluster, network));
+        }
+    }
+}

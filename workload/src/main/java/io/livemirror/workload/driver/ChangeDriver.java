@@ -1,0 +1,178 @@
+package io.livemirror.workload.driver;
+
+import io.livemirror.workload.generator.SourceGenerator;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleConsumer;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the logs of many sources from a few threads. On every tick, each source sends the transactions that are due,
+ * with a heartbeat. The loop is open: a delay never changes a commit timestamp.
+ */
+public final class ChangeDriver implements AutoCloseable {
+    private static final long CHANGES_PER_SECOND_PER_THREAD = 600_000;
+    private static final int PRELOAD_ROWS_PER_STEP = 8_000;
+
+    private final Workload workload;
+    private final List<SourceFeed> feeds;
+    private final long tickMicros;
+    private final List<Thread> threads = new ArrayList<>();
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+    private final Recorder delayMicros = new Recorder(2);
+    private final LongAdder backpressureCount = new LongAdder();
+    private volatile long endMicros = Long.MAX_VALUE;
+    private volatile boolean closed;
+    private long preloadedChangeCount;
+
+    public ChangeDriver(Workload workload, List<SourceFeed> feeds, Duration tick) {
+        this.workload = workload;
+        this.feeds = feeds;
+        this.tickMicros = Timestamps.toMicros(tick);
+    }
+
+    public List<SourceFeed> getFeeds() {
+        return feeds;
+    }
+
+    /** Sends the preload as fast as the destinations accept it, and reports the completed fraction. */
+    public void sendPreload(DoubleConsumer progressListener) {
+        long stepCount = 1 + workload.rowCount() / workload.sourceCount() / PRELOAD_ROWS_PER_STEP;
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+            // All sources advance together, because the slowest one determines what the cluster can flush.
+            for (long step = 1; step <= stepCount; step++) {
+                long limitMicros =
+                        workload.epochMicros() - SourceGenerator.PRELOAD_MICROS * (stepCount - step) / stepCount;
+                feeds.stream()
+                        .map(feed -> CompletableFuture.runAsync(() -> feed.sendUntil(limitMicros), executor))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+                progressListener.accept((double) step / stepCount);
+            }
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+        }
+        preloadedChangeCount += getChangeCount();
+    }
+
+    /** Starts the threads that send the changes scheduled after {@code startMicros}. */
+    public void startChanges(long startMicros) {
+        feeds.forEach(feed -> feed.startChanges(startMicros));
+        List<List<SourceFeed>> groups = partitionFeeds();
+        for (int index = 0; index < groups.size(); index++) {
+            List<SourceFeed> group = groups.get(index);
+            threads.add(
+                    Thread.ofPlatform().name("generator-" + index).daemon().start(() -> runTicks(group, startMicros)));
+        }
+    }
+
+    /** Ends the log at {@code endMicros}, which must be in the future. */
+    public void scheduleEnd(long endMicros) {
+        this.endMicros = endMicros;
+    }
+
+    /** Returns whether every source is saved up to {@code timestampMicros}. Throws if a sender has failed. */
+    public boolean isSavedUntil(long timestampMicros) {
+        checkFailure();
+        return feeds.stream().allMatch(feed -> feed.getDestination().getWatermark() >= timestampMicros);
+    }
+
+    public void checkFailure() {
+        RuntimeException exception = failure.get();
+        if (exception != null) {
+            throw exception;
+        }
+    }
+
+    /** Returns the number of changes sent since the preload. */
+    public long getChangeCount() {
+        return feeds.stream().mapToLong(SourceFeed::getChangeCount).sum() - preloadedChangeCount;
+    }
+
+    /** Returns the age in microseconds of each batch's oldest scheduled time when it was sent, since the last call. */
+    public Histogram takeDelays() {
+        return delayMicros.getIntervalHistogram();
+    }
+
+    /** Returns how often a source skipped a tick because its destination was full. */
+    public long getBackpressureCount() {
+        return backpressureCount.sum();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        threads.forEach(Thread::interrupt);
+        feeds.forEach(feed -> feed.getDestination().close());
+    }
+
+    /** Assigns each source, the busiest first, to the thread with the lowest rate. */
+    private List<List<SourceFeed>> partitionFeeds() {
+        int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());
+        int threadCount =
+                Math.clamp(Math.ceilDiv((long) sumRates(feeds), CHANGES_PER_SECOND_PER_THREAD), 1, maxThreadCount);
+        List<List<SourceFeed>> groups = Stream.<List<SourceFeed>>generate(ArrayList::new)
+                .limit(threadCount)
+                .toList();
+        feeds.forEach(feed -> Collections.min(groups, Comparator.comparingDouble(this::sumRates))
+                .add(feed));
+        return groups;
+    }
+
+    private double sumRates(List<SourceFeed> group) {
+        return group.stream()
+                .mapToDouble(feed -> workload.getSourceRate(feed.getSourceIndex()))
+                .sum();
+    }
+
+    private void runTicks(List<SourceFeed> group, long startMicros) {
+        try {
+            long tickStartMicros = startMicros;
+            while (!closed && group.stream().anyMatch(feed -> feed.getPositionMicros() < endMicros)) {
+                Timestamps.sleepUntil(tickStartMicros);
+                long nowMicros = Timestamps.getCurrentMicros();
+                boolean isBehind = false;
+                for (SourceFeed feed : group) {
+                    isBehind |= sendDueChanges(feed);
+                }
+                // Ticks of all threads are aligned, since a snapshot is only as fresh as the source that sent last.
+                tickStartMicros =
+                        isBehind ? nowMicros : nowMicros + tickMicros - (nowMicros - startMicros) % tickMicros;
+            }
+        } catch (RuntimeException exception) {
+            failure.compareAndSet(null, exception);
+        }
+    }
+
+    /** Returns whether more of the source's changes are already due. */
+    private boolean sendDueChanges(SourceFeed feed) {
+        long previousMicros = feed.getPositionMicros();
+        if (feed.isPaused() || previousMicros >= endMicros) {
+            return false;
+        }
+        if (!feed.getDestination().isWritable()) {
+            backpressureCount.increment();
+            return false;
+        }
+        long limitMicros = Math.min(Timestamps.getCurrentMicros(), endMicros);
+        feed.sendBatch(limitMicros);
+        long tickCount = Math.max(1, (feed.getPositionMicros() - previousMicros) / tickMicros);
+        delayMicros.recordValueWithCount(Math.max(0, Timestamps.getCurrentMicros() - previousMicros), tickCount);
+        return feed.getPositionMicros() < limitMicros;
+    }
+}

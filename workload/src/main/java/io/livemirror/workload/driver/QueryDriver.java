@@ -1,0 +1,181 @@
+package io.livemirror.workload.driver;
+
+import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.query.QueryRole;
+import io.livemirror.workload.query.QueryTemplate;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** Runs the probes, dashboards and analysts: one thread and connection each, on a fixed schedule. */
+public final class QueryDriver implements AutoCloseable {
+    public static final Duration FRESHNESS_LIMIT = Duration.ofMillis(50);
+    public static final Duration ANALYST_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration DASHBOARD_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILLI;
+
+    /** A client's query with a given ordinal. */
+    private record Request(QueryTemplate template, long parameter) {}
+
+    private record Client(
+            QuerySession session,
+            long offsetMicros,
+            long periodMicros,
+            long jitterMicros,
+            LongFunction<Request> requests) {}
+
+    private final long seed;
+    private final Consumer<Observation> listener;
+    private final List<Client> clients = new ArrayList<>();
+    private final List<Thread> threads = new ArrayList<>();
+    private final AtomicLongArray nextSampleMicros = new AtomicLongArray(QueryTemplate.values().length);
+    private volatile long endMicros = Long.MAX_VALUE;
+    private long sampleIntervalMicros;
+
+    public QueryDriver(ClusterEndpoints endpoints, QueryMix mix, long seed, Consumer<Observation> listener) {
+        this.seed = seed;
+        this.listener = listener;
+        addProbes(endpoints, mix.probeCount());
+        addDashboards(endpoints, mix);
+        addAnalysts(endpoints, mix);
+    }
+
+    public void openConnections() throws SQLException {
+        for (Client client : clients) {
+            client.session().getConnection();
+        }
+    }
+
+    /** Starts the schedules. Each template has one answer sampled for the oracle per {@code sampleInterval}. */
+    public void startQueries(long startMicros, Duration sampleInterval) {
+        sampleIntervalMicros = Timestamps.toMicros(sampleInterval);
+        for (int index = 0; index < nextSampleMicros.length(); index++) {
+            nextSampleMicros.set(index, startMicros + sampleIntervalMicros / 2);
+        }
+        for (Client client : clients) {
+            SplittableRandom random = new SplittableRandom(seed + threads.size());
+            threads.add(Thread.ofPlatform()
+                    .name("query-client-" + threads.size())
+                    .daemon()
+                    .start(() -> runClient(client, startMicros, random)));
+        }
+    }
+
+    /** Cancels the queries that are scheduled at or after {@code endMicros}. */
+    public void scheduleEnd(long endMicros) {
+        this.endMicros = endMicros;
+    }
+
+    /** Waits, after the scheduled end, for the queries that are still running. */
+    public void awaitQueries() throws InterruptedException {
+        threads.forEach(LockSupport::unpark);
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+
+    @Override
+    public void close() {
+        endMicros = Long.MIN_VALUE;
+        threads.forEach(LockSupport::unpark);
+        clients.forEach(client -> client.session().close());
+    }
+
+    private void addProbes(ClusterEndpoints endpoints, int probeCount) {
+        QuerySession.Settings settings = new QuerySession.Settings(PROBE_TIMEOUT, Duration.ZERO, true);
+        long spacingMicros = PROBE_PERIOD_MICROS / probeCount;
+        for (int index = 0; index < probeCount; index++) {
+            // The jitter spreads probes over all phases of the generator's tick.
+            clients.add(new Client(
+                    new QuerySession(endpoints, index, settings),
+                    index * spacingMicros,
+                    PROBE_PERIOD_MICROS,
+                    spacingMicros,
+                    _ -> new Request(QueryTemplate.PROBE, 0)));
+        }
+    }
+
+    private void addDashboards(ClusterEndpoints endpoints, QueryMix mix) {
+        QuerySession.Settings settings =
+                new QuerySession.Settings(DASHBOARD_TIMEOUT, FRESHNESS_LIMIT, mix.usesAggregateCache());
+        List<QueryTemplate> templates = QueryTemplate.listByRole(QueryRole.DASHBOARD);
+        for (int index = 0; index < mix.dashboardCount(); index++) {
+            Request request = new Request(
+                    templates.get(index % templates.size()),
+                    index / templates.size() % QueryTemplate.PARAMETER_SET_COUNT);
+            clients.add(new Client(
+                    new QuerySession(endpoints, index, settings),
+                    index * Timestamps.MICROS_PER_SECOND / mix.dashboardCount(),
+                    Timestamps.MICROS_PER_SECOND,
+                    1,
+                    _ -> request));
+        }
+    }
+
+    private void addAnalysts(ClusterEndpoints endpoints, QueryMix mix) {
+        QuerySession.Settings settings =
+                new QuerySession.Settings(ANALYST_TIMEOUT, Duration.ZERO, mix.usesAggregateCache());
+        List<QueryTemplate> templates = QueryTemplate.listByRole(QueryRole.ANALYST);
+        long spacingMicros = (long) (Timestamps.MICROS_PER_SECOND / mix.analystRate());
+        for (int index = 0; index < mix.analystCount(); index++) {
+            long firstScanNumber = index;
+            clients.add(new Client(
+                    new QuerySession(endpoints, index, settings),
+                    index * spacingMicros,
+                    mix.analystCount() * spacingMicros,
+                    1,
+                    ordinal -> {
+                        long scanNumber = firstScanNumber + ordinal * mix.analystCount();
+                        return new Request(
+                                templates.get((int) (scanNumber % templates.size())), (seed << 32) + scanNumber);
+                    }));
+        }
+    }
+
+    private void runClient(Client client, long startMicros, SplittableRandom random) {
+        for (long ordinal = 0; ; ordinal++) {
+            long scheduledMicros = startMicros
+                    + client.offsetMicros()
+                    + ordinal * client.periodMicros()
+                    + random.nextLong(client.jitterMicros());
+            if (!awaitSchedule(scheduledMicros)) {
+                return;
+            }
+            Request request = client.requests().apply(ordinal);
+            int templateIndex = request.template().ordinal();
+            long sampleMicros = nextSampleMicros.get(templateIndex);
+            boolean isSampled = scheduledMicros >= sampleMicros
+                    && nextSampleMicros.compareAndSet(
+                            templateIndex, sampleMicros, scheduledMicros + sampleIntervalMicros);
+            Observation observation =
+                    client.session().executeQuery(request.template(), request.parameter(), scheduledMicros, isSampled);
+            if (isSampled && observation.answer() == null) {
+                nextSampleMicros.set(templateIndex, sampleMicros);
+            }
+            listener.accept(observation);
+            client.session().returnToHomeNode();
+        }
+    }
+
+    /** Waits for {@code scheduledMicros}. Returns false if the schedule ends before it. */
+    private boolean awaitSchedule(long scheduledMicros) {
+        while (scheduledMicros < endMicros) {
+            long remainingMicros = scheduledMicros - Timestamps.getCurrentMicros();
+            if (remainingMicros <= 0) {
+                return true;
+            }
+            LockSupport.parkNanos(remainingMicros * 1_000);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,117 @@
+package io.livemirror.workload.driver;
+
+import io.livemirror.workload.generator.ChangeSink;
+import io.livemirror.workload.generator.InjectedDefect;
+import io.livemirror.workload.generator.SourceGenerator;
+import io.livemirror.workload.history.Acknowledgement;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
+
+/** Connects one source's generator to its destination. Its methods exclude each other. */
+public final class SourceFeed {
+    /** Bounds one batch, so that a thread that is behind still alternates between its sources. */
+    private static final long MAX_BATCH_MICROS = 20 * Timestamps.MICROS_PER_MILLI;
+
+    private final Workload workload;
+    private final int sourceIndex;
+    private final SourceGenerator generator;
+    private volatile ChangeDestination destination;
+    private ChangeSink sink;
+    private long startMicros;
+    private volatile long positionMicros;
+    private volatile long changeCount;
+    private volatile boolean paused;
+
+    public SourceFeed(Workload workload, int sourceIndex, ChangeDestination destination) {
+        this.workload = workload;
+        this.sourceIndex = sourceIndex;
+        this.generator = new SourceGenerator(workload, sourceIndex);
+        this.destination = destination;
+        this.sink = destination;
+    }
+
+    public int getSourceIndex() {
+        return sourceIndex;
+    }
+
+    /** Returns the generator, whose tables may be read while no thread is sending. */
+    public SourceGenerator getGenerator() {
+        return generator;
+    }
+
+    /** Returns the timestamp up to which the log was sent. */
+    public long getPositionMicros() {
+        return positionMicros;
+    }
+
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    ChangeDestination getDestination() {
+        return destination;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    /** Silences the source or resumes it. Its transactions keep their scheduled commit timestamps. */
+    public synchronized void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
+    public synchronized void injectDefect(InjectedDefect defect, long earliestMicros) {
+        sink = defect.wrapSink(destination, earliestMicros);
+    }
+
+    public Acknowledgement readAcknowledgement(boolean fromNewConnection) {
+        ChangeDestination current = destination;
+        // The watermark is read first, because the sequence that it implies can only be older than the one read next.
+        long watermarkMicros = current.getWatermark();
+        long savedSequence = current.getSavedSequence();
+        return new Acknowledgement(
+                sourceIndex, Timestamps.getCurrentMicros(), savedSequence, watermarkMicros, fromNewConnection);
+    }
+
+    /** Closes the destination of a paused source. Transactions that were not saved are lost until redelivery. */
+    public synchronized void disconnectSource() {
+        destination.close();
+    }
+
+    /** Gives a paused source a new destination, on which nothing is sent yet. */
+    public synchronized void reconnectSource(ChangeDestination newDestination) {
+        destination = newDestination;
+        sink = newDestination;
+    }
+
+    /** Sends a paused source's log again, from {@code firstSequence} up to its position. */
+    public void redeliverFrom(long firstSequence) {
+        SourceGenerator replay = new SourceGenerator(workload, sourceIndex);
+        replay.deliverFrom(firstSequence);
+        replay.generateUntil(workload.epochMicros(), destination);
+        replay.startChanges(startMicros);
+        replay.generateUntil(positionMicros, destination);
+        destination.sendHeartbeat(positionMicros);
+    }
+
+    synchronized void startChanges(long startMicros) {
+        this.startMicros = startMicros;
+        generator.startChanges(startMicros);
+        positionMicros = startMicros;
+    }
+
+    /** Sends one batch of the transactions that are due at {@code limitMicros}, unless the source is paused. */
+    synchronized void sendBatch(long limitMicros) {
+        if (!paused && limitMicros > positionMicros) {
+            sendUntil(Math.min(limitMicros, positionMicros + MAX_BATCH_MICROS));
+        }
+    }
+
+    synchronized void sendUntil(long limitMicros) {
+        generator.generateUntil(limitMicros, sink);
+        sink.sendHeartbeat(limitMicros);
+        positionMicros = limitMicros;
+        changeCount = generator.getChangeCount();
+    }
+}

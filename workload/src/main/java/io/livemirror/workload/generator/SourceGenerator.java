@@ -1,0 +1,261 @@
+package io.livemirror.workload.generator;
+
+import io.livemirror.workload.model.ChangeMix;
+import io.livemirror.workload.model.Hashing;
+import io.livemirror.workload.model.HubLoads;
+import io.livemirror.workload.model.ParcelRows;
+import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.WeightedChoice;
+import io.livemirror.workload.model.Workload;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Generates one source's change log: a preload in the hour before the workload's epoch, then transactions with Poisson
+ * arrivals. The log depends only on the workload, the source index and the start time, never on how calls divide it.
+ * Between calls, the generator's state is the source's tables after the last generated transaction.
+ */
+public final class SourceGenerator {
+    public static final long PRELOAD_MICROS = 60 * Timestamps.MICROS_PER_MINUTE;
+
+    private static final int PRELOAD_TRANSACTION_ROW_COUNT = 4_000;
+    private static final int MAX_ORDINARY_SIZE = 12;
+    /** A parcel update that moves the parcel between hubs also updates both hubs. */
+    private static final int MAX_PARCEL_CHANGE_COUNT = 3;
+
+    private static final int LARGE_SIZE = 5_000;
+    private static final int LARGE_PERIOD = 100_000;
+    private static final double MEAN_SIZE = 4 + (double) LARGE_SIZE / LARGE_PERIOD;
+    /** Sizes from 1 to 12 with a mean of 4. */
+    private static final WeightedChoice SIZE_CHOICE = new WeightedChoice(12, 16, 18, 16, 15, 11, 8, 5, 4, 3, 2, 1, 1);
+
+    private final Workload workload;
+    private final int sourceIndex;
+    private final RandomStream random;
+    private final TableState[] tables;
+    private final HubLoads hubLoads = new HubLoads();
+    private final ChangePlanner planner;
+    private final long[] row = new long[Table.MAX_COLUMN_COUNT];
+    private final long preloadTransactionCount;
+    private final double meanIntervalMicros;
+
+    private ChangeSink sink = ChangeSink.DISCARD;
+    private long firstDeliveredSequence = 1;
+    private long sequence;
+    private long commitMicros;
+    private long nextCommitMicros;
+    private long startMicros;
+    private double elapsedMicros;
+    private long nextBulkMicros = Long.MAX_VALUE;
+    private long changeCount;
+    /** Changes by which earlier transactions fell short of their sizes; negative if they exceeded them. */
+    private int sizeCarry;
+    /** Hub updates that parcel changes required. Each cancels a planned one, which keeps their share constant. */
+    private long requiredHubUpdateCount;
+
+    public SourceGenerator(Workload workload, int sourceIndex) {
+        this.workload = workload;
+        this.sourceIndex = sourceIndex;
+        this.random = new RandomStream(workload.getSourceSeed(sourceIndex));
+        this.tables = Table.LARGE_TABLES.stream()
+                .map(table -> new TableState(workload, sourceIndex, table))
+                .toArray(TableState[]::new);
+        this.planner = new ChangePlanner(workload.mix(), random, tables);
+        this.preloadTransactionCount = 1 + workload.rowCount() / workload.sourceCount() / PRELOAD_TRANSACTION_ROW_COUNT;
+        this.meanIntervalMicros = MEAN_SIZE * Timestamps.MICROS_PER_SECOND / workload.getSourceRate(sourceIndex);
+        this.nextCommitMicros = workload.epochMicros() - PRELOAD_MICROS;
+    }
+
+    /** Withholds the transactions before {@code firstSequence} from all sinks. */
+    public void deliverFrom(long firstSequence) {
+        firstDeliveredSequence = firstSequence;
+    }
+
+    /** Schedules the changes that follow the preload, which must be complete, from {@code startMicros}. */
+    public void startChanges(long startMicros) {
+        if (sequence != preloadTransactionCount || startMicros < workload.epochMicros()) {
+            throw new IllegalStateException("cannot start at startMicros=%d with epochMicros=%d after sequence=%d of %d"
+                    .formatted(startMicros, workload.epochMicros(), sequence, preloadTransactionCount));
+        }
+        this.startMicros = startMicros;
+        if (workload.getSourceRate(sourceIndex) > 0) {
+            scheduleNextTransaction();
+        }
+        if (sourceIndex == 0 && workload.mix().bulkChangeCount() > 0) {
+            nextBulkMicros = startMicros + ChangeMix.FIRST_BULK_MICROS;
+        }
+    }
+
+    /** Passes all remaining transactions with commit timestamps at or below {@code limitMicros} to {@code target}. */
+    public void generateUntil(long limitMicros, ChangeSink target) {
+        while (nextCommitMicros <= limitMicros) {
+            commitMicros = nextCommitMicros;
+            sink = ++sequence < firstDeliveredSequence ? ChangeSink.DISCARD : target;
+            sink.beginTransaction(sequence, commitMicros);
+            if (sequence <= preloadTransactionCount) {
+                generatePreloadTransaction();
+            } else {
+                generateTransaction();
+                scheduleNextTransaction();
+            }
+            sink.commitTransaction();
+        }
+    }
+
+    /** Returns the sequence of the last generated transaction. */
+    public long getSequence() {
+        return sequence;
+    }
+
+    /** Returns the commit timestamp of the next transaction, or {@link Long#MAX_VALUE} if none is scheduled. */
+    public long getNextCommitMicros() {
+        return nextCommitMicros;
+    }
+
+    /** Returns the number of generated changes, including the preload. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    public HubLoads getHubLoads() {
+        return hubLoads;
+    }
+
+    public TableState getTableState(Table table) {
+        return tables[table.ordinal()];
+    }
+
+    /** Passes each live row of {@code table} to {@code consumer}. A row is valid only during that call. */
+    public void forEachRow(Table table, Consumer<long[]> consumer) {
+        if (table == Table.HUB_LOAD) {
+            IntStream.rangeClosed(1, HubLoads.HUB_COUNT).forEach(hubId -> consumer.accept(hubLoads.getRow(hubId)));
+            return;
+        }
+        TableState state = getTableState(table);
+        long[] currentRow = new long[Table.MAX_COLUMN_COUNT];
+        state.getPool().forEachState(rowState -> {
+            state.getRowFunction().computeRow(rowState, currentRow);
+            consumer.accept(currentRow);
+        });
+    }
+
+    private void generatePreloadTransaction() {
+        int[] parcelCountByHubId = new int[HubLoads.HUB_COUNT + 1];
+        for (TableState table : tables) {
+            long rowCount = workload.getPreloadedRowCount(table.getTable()) * sequence / preloadTransactionCount;
+            while (table.getInsertedRowCount() < rowCount) {
+                long state = table.getInsertedRowCount();
+                table.insertRow(state);
+                emitChange(ChangeType.INSERT, table, state);
+                parcelCountByHubId[findCountingHubId(table, state)]++;
+            }
+        }
+        for (int hubId = 1; hubId <= HubLoads.HUB_COUNT; hubId++) {
+            if (sequence == 1 || parcelCountByHubId[hubId] > 0) {
+                changeHub(sequence == 1 ? ChangeType.INSERT : ChangeType.UPDATE, hubId, parcelCountByHubId[hubId]);
+            }
+        }
+        nextCommitMicros = sequence == preloadTransactionCount
+                ? Long.MAX_VALUE
+                : workload.epochMicros() - PRELOAD_MICROS + PRELOAD_MICROS * sequence / preloadTransactionCount;
+    }
+
+    private void scheduleNextTransaction() {
+        elapsedMicros += meanIntervalMicros * random.nextExponential();
+        nextCommitMicros = startMicros + 1 + (long) elapsedMicros;
+    }
+
+    private void generateTransaction() {
+        long bits = random.nextBits();
+        if (commitMicros >= nextBulkMicros) {
+            nextBulkMicros += workload.mix().bulkIntervalMicros();
+            generateChanges(workload.mix().bulkChangeCount(), Integer.MAX_VALUE);
+        } else if (Hashing.toUniform(bits >>> 32, LARGE_PERIOD) == 0) {
+            generateChanges(LARGE_SIZE, Integer.MAX_VALUE);
+        } else {
+            int size = 1 + SIZE_CHOICE.chooseIndex(bits) + sizeCarry;
+            sizeCarry = size - generateChanges(Math.clamp(size, 1, MAX_ORDINARY_SIZE), MAX_ORDINARY_SIZE);
+        }
+    }
+
+    /** Generates about {@code size} changes, and at most {@code maxSize}. Returns their number. */
+    private int generateChanges(int size, int maxSize) {
+        long initialCount = changeCount;
+        while (changeCount - initialCount < size) {
+            ChangePlanner.Action action = planner.advancePlan();
+            TableState table = planner.getTable();
+            if (action == ChangePlanner.Action.UPDATE_HUB) {
+                applyPlannedHubUpdate();
+            } else if (table.getTable() == Table.PARCEL
+                    && changeCount - initialCount > maxSize - MAX_PARCEL_CHANGE_COUNT) {
+                planner.deferChange();
+                break;
+            } else if (action == ChangePlanner.Action.INSERT) {
+                insertRow(table);
+            } else if (action == ChangePlanner.Action.DELETE_RECENT || action == ChangePlanner.Action.DELETE_ANY) {
+                deleteRow(table, table.getPool().revalidateSlot(planner.getTarget()));
+            } else {
+                updateRow(table, table.getPool().revalidateSlot(planner.getTarget()));
+            }
+        }
+        return (int) (changeCount - initialCount);
+    }
+
+    private void applyPlannedHubUpdate() {
+        if (requiredHubUpdateCount > 0) {
+            requiredHubUpdateCount--;
+        } else {
+            changeHub(ChangeType.UPDATE, planner.getTarget(), 0);
+        }
+    }
+
+    private void insertRow(TableState table) {
+        long state = table.getRowFunction().createVersion(table.getInsertedRowCount(), commitMicros);
+        table.insertRow(state);
+        emitChange(ChangeType.INSERT, table, state);
+        adjustParcelCount(table, state, 1);
+    }
+
+    private void updateRow(TableState table, int slot) {
+        long oldState = table.getPool().getState(slot);
+        long newState = table.getRowFunction().createVersion(oldState, commitMicros);
+        table.updateRow(slot, oldState, newState);
+        emitChange(ChangeType.UPDATE, table, newState);
+        adjustParcelCount(table, oldState, -1);
+        adjustParcelCount(table, newState, 1);
+    }
+
+    private void deleteRow(TableState table, int slot) {
+        long state = table.getPool().getState(slot);
+        table.deleteRow(slot, state);
+        emitChange(ChangeType.DELETE, table, state);
+        adjustParcelCount(table, state, -1);
+    }
+
+    private void adjustParcelCount(TableState table, long state, int delta) {
+        int hubId = findCountingHubId(table, state);
+        if (hubId != 0) {
+            requiredHubUpdateCount++;
+            changeHub(ChangeType.UPDATE, hubId, delta);
+        }
+    }
+
+    private static int findCountingHubId(TableState table, long state) {
+        return table.getRowFunction() instanceof ParcelRows parcels ? parcels.computeCountingHubId(state) : 0;
+    }
+
+    private void changeHub(ChangeType type, int hubId, int parcelCountDelta) {
+        changeCount++;
+        sink.addChange(type, Table.HUB_LOAD, hubLoads.updateRow(hubId, parcelCountDelta, sequence, commitMicros));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void emitChange(ChangeType type, TableState table, long state) {
+        changeCount++;
+        if (sink != ChangeSink.DISCARD) {
+            table.getRowFunction().computeRow(state, row);
+            sink.addChange(type, table.getTable(), row);
+        }
+    }
+}

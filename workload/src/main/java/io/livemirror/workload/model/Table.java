@@ -1,0 +1,64 @@
+package io.livemirror.workload.model;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** The benchmark's tables. The primary key is a table's first {@link #getKeyColumnCount} columns. */
+public enum Table {
+    PARCEL(ParcelRows.COLUMNS, 1, 0.5),
+    SCAN_EVENT(ScanEventRows.COLUMNS, 2, 0.3),
+    ORDERS(OrderRows.COLUMNS, 1, 0.2),
+    HUB_LOAD(HubLoads.COLUMNS, 1, 0);
+
+    /** The tables whose rows a {@link RowFunction} defines, in ordinal order. */
+    public static final List<Table> LARGE_TABLES = List.of(PARCEL, SCAN_EVENT, ORDERS);
+
+    public static final int MAX_COLUMN_COUNT = 14;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The list and its columns are immutable.
+    private final List<Column> columns;
+
+    private final int keyColumnCount;
+    private final double rowShare;
+
+    Table(List<Column> columns, int keyColumnCount, double rowShare) {
+        this.columns = columns;
+        this.keyColumnCount = keyColumnCount;
+        this.rowShare = rowShare;
+    }
+
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public List<Column> getColumns() {
+        return columns;
+    }
+
+    public int getKeyColumnCount() {
+        return keyColumnCount;
+    }
+
+    public List<Column> getKeyColumns() {
+        return columns.subList(0, keyColumnCount);
+    }
+
+    /** Returns this table's share of the large tables' rows and changes. */
+    public double getRowShare() {
+        return rowShare;
+    }
+
+    public String formatColumnDefinitions() {
+        return columns.stream().map(Column::formatDefinition).collect(Collectors.joining(", "));
+    }
+
+    public String formatKeyColumnNames() {
+        return getKeyColumns().stream().map(Column::name).collect(Collectors.joining(", "));
+    }
+
+    public String formatCreateStatement() {
+        return "CREATE TABLE %s (%s, PRIMARY KEY (%s))"
+                .formatted(getName(), formatColumnDefinitions(), formatKeyColumnNames());
+    }
+}

@@ -1,0 +1,70 @@
+package io.livemirror.workload.model;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The parameters that determine every source's change log, apart from the time at which the changes start.
+ *
+ * @param rowCount the number of preloaded rows in the large tables of all sources
+ * @param rate the changes per second of all sources
+ * @param epochMicros the time at which the preloaded history ends; changes start at or after it
+ */
+public record Workload(long seed, int sourceCount, long rowCount, long rate, ChangeMix mix, long epochMicros) {
+    /** With fewer sources, all commit at the same rate. */
+    private static final int MIN_SKEWED_SOURCE_COUNT = 8;
+
+    private static final int IDLE_SOURCE_COUNT = 2;
+    private static final int BUSIEST_SOURCE_FACTOR = 4;
+
+    public Workload {
+        if (sourceCount < 1 || rowCount < 0 || rate < 0) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "sources=%d must be positive, and rows=%d and rate=%d must not be negative"
+                            .formatted(sourceCount, rowCount, rate));
+        }
+    }
+
+    public static String formatSourceName(int sourceIndex) {
+        return "shard_%02d".formatted(sourceIndex + 1);
+    }
+
+    public long getSourceSeed(int sourceIndex) {
+        return Hashing.mixBits(Hashing.mixBits(seed) + (sourceIndex + 1) * Hashing.GOLDEN_GAMMA);
+    }
+
+    /** Returns a source's share of all changes: the first commits 4 times the average and the last two are idle. */
+    public double getSourceShare(int sourceIndex) {
+        if (sourceCount < MIN_SKEWED_SOURCE_COUNT) {
+            return 1.0 / sourceCount;
+        }
+        double busiestShare = (double) BUSIEST_SOURCE_FACTOR / sourceCount;
+        if (sourceIndex == 0) {
+            return busiestShare;
+        }
+        int activeCount = sourceCount - IDLE_SOURCE_COUNT;
+        return sourceIndex < activeCount ? (1 - busiestShare) / (activeCount - 1) : 0;
+    }
+
+    public double getSourceRate(int sourceIndex) {
+        return rate * getSourceShare(sourceIndex);
+    }
+
+    /** Returns the number of rows that each source preloads into a large table. */
+    public long getPreloadedRowCount(Table table) {
+        return Math.round(rowCount * table.getRowShare() / sourceCount);
+    }
+
+    /** Returns the statements that create the tables and sources. */
+    public List<String> formatSchemaStatements() {
+        return Stream.concat(
+                        Arrays.stream(Table.values()).map(Table::formatCreateStatement),
+                        IntStream.range(0, sourceCount).mapToObj(index -> "CREATE SOURCE " + formatSourceName(index)))
+                .toList();
+    }
+}

@@ -1,0 +1,49 @@
+package io.livemirror.workload.query;
+
+import io.livemirror.workload.generator.SourceGenerator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** A filtered and grouped aggregate of one table. Its invariant is the sum of the groups' row counts. */
+record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> measures) implements Query {
+    @Override
+    public String formatSql() {
+        String keyList = keys.stream().map(GroupKey::sql).collect(Collectors.joining(", "));
+        return "SELECT %s, count(*)%s%s FROM %s WHERE %s GROUP BY %s"
+                .formatted(
+                        keyList,
+                        measures.stream()
+                                .map(measure -> ", " + measure.formatSql())
+                                .collect(Collectors.joining()),
+                        selectsCurrentTime() ? ", now()" : "",
+                        selection.table().getName(),
+                        selection.formatCondition(""),
+                        keyList);
+    }
+
+    @Override
+    public long[] computeTotals(List<List<String>> rows) {
+        return new long[] {Query.sumColumn(rows, keys.size())};
+    }
+
+    @Override
+    public long[] computeExpectedTotals(SourceGenerator source) {
+        return new long[] {selection.countCandidates(source)};
+    }
+
+    @Override
+    public boolean hasExactTotals() {
+        return selection.isCountedExactly();
+    }
+
+    @Override
+    public boolean selectsCurrentTime() {
+        return selection.usesCurrentTime();
+    }
+
+    @Override
+    public Evaluation createEvaluation(long nowMicros) {
+        return new GroupTable(keys, measures)
+                .createEvaluation((source, groups) -> selection.forEachRow(source, nowMicros, groups::addRow));
+    }
+}

@@ -1,0 +1,62 @@
+package io.livemirror.workload.query;
+
+import io.livemirror.workload.generator.SourceGenerator;
+import io.livemirror.workload.model.Column;
+import io.livemirror.workload.model.RowFunction;
+import io.livemirror.workload.model.Table;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** The rows of a table that pass all of some filters. */
+record Selection(Table table, List<Filter> filters) {
+    Selection(Table table, Filter... filters) {
+        this(table, List.of(filters));
+    }
+
+    /** Returns the conjunction of the filters, with {@code qualifier} before each column name. */
+    String formatCondition(String qualifier) {
+        return filters.stream().map(filter -> qualifier + filter.sql()).collect(Collectors.joining(" AND "));
+    }
+
+    boolean usesCurrentTime() {
+        return filters.stream().anyMatch(Filter::relativeToNow);
+    }
+
+    void forEachRow(SourceGenerator source, long nowMicros, Consumer<long[]> consumer) {
+        Filter[] allFilters = filters.toArray(Filter[]::new);
+        source.forEachRow(table, row -> {
+            for (Filter filter : allFilters) {
+                if (!filter.acceptsValue(row[filter.column().index()] - (filter.relativeToNow() ? nowMicros : 0))) {
+                    return;
+                }
+            }
+            consumer.accept(row);
+        });
+    }
+
+    /** Returns whether {@link #countCandidates} is the exact number of selected rows. */
+    boolean isCountedExactly() {
+        return filters.stream().map(Filter::column).allMatch(RowFunction.getCategoryColumns(table)::contains);
+    }
+
+    /** Returns the number of rows that pass the filters on category columns. */
+    long countCandidates(SourceGenerator source) {
+        long[] rowCounts = source.getTableState(table).getRowCountByCategory().clone();
+        int digitWeight = 1;
+        for (Column column : RowFunction.getCategoryColumns(table)) {
+            for (Filter filter : filters) {
+                for (int category = 0;
+                        filter.column().index() == column.index() && category < rowCounts.length;
+                        category++) {
+                    if (!filter.acceptsValue(category / digitWeight % RowFunction.CATEGORY_RADIX)) {
+                        rowCounts[category] = 0;
+                    }
+                }
+            }
+            digitWeight *= RowFunction.CATEGORY_RADIX;
+        }
+        return Arrays.stream(rowCounts).sum();
+    }
+}

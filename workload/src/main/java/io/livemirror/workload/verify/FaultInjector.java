@@ -1,0 +1,217 @@
+package io.livemirror.workload.verify;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.server.local.LocalCluster;
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.LoadRun;
+import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.driver.QuerySession;
+import io.livemirror.workload.driver.ResultReader;
+import io.livemirror.workload.driver.Waiting;
+import io.livemirror.workload.history.FaultWindow;
+import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.ChangeMix;
+import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.query.Query;
+import io.livemirror.workload.query.QueryTemplate;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Injects one fault at a time into a running load, repairs it, and waits until service is restored. */
+final class FaultInjector {
+    private static final Duration OUTAGE = Duration.ofSeconds(3);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+    /** Service counts as restored once every node's snapshot has been this fresh for {@link #STABLE_PERIOD}. */
+    private static final long RECOVERED_LAG_MICROS = 500 * Timestamps.MICROS_PER_MILLI;
+
+    private static final Duration STABLE_PERIOD = Duration.ofSeconds(2);
+    private static final long BULK_KILL_DELAY_MICROS = 50 * Timestamps.MICROS_PER_MILLI;
+    private static final int REDELIVERED_SOURCE_COUNT = 6;
+
+    private final LoadRun run;
+    private final @Nullable NodeFaults nodeFaults;
+    private int victimNodeId;
+    private long injectedMicros;
+    private long restartMicros;
+
+    /** Without {@code nodeFaults}, only redelivery can be injected. */
+    FaultInjector(LoadRun run, @Nullable NodeFaults nodeFaults) {
+        this.run = run;
+        this.nodeFaults = nodeFaults;
+        this.victimNodeId = Math.floorMod(run.getWorkload().seed(), ManagedCluster.NODE_COUNT);
+    }
+
+    FaultWindow injectFault(Fault fault) throws IOException, SQLException, InterruptedException {
+        victimNodeId = victimNodeId % ManagedCluster.NODE_COUNT + 1;
+        restartMicros = 0;
+        injectedMicros = Timestamps.getCurrentMicros();
+        if (fault == Fault.REDELIVERY) {
+            Redelivery redelivery = new Redelivery(
+                    run,
+                    run.getChanges().getFeeds().stream()
+                            .limit(REDELIVERED_SOURCE_COUNT)
+                            .toList());
+            redelivery.disconnectSources();
+            redelivery.reconnectSources();
+            redelivery.redeliverLogs();
+        } else {
+            injectNodeFault(fault, Objects.requireNonNull(nodeFaults));
+        }
+        long repairedMicros = Timestamps.getCurrentMicros();
+        awaitRecovery();
+        return new FaultWindow(
+                fault.toString(), injectedMicros, repairedMicros, restartMicros, Timestamps.getCurrentMicros());
+    }
+
+    /** Waits until every node has answered with fresh snapshots for a while. */
+    void awaitRecovery() throws IOException, InterruptedException {
+        List<QuerySession> sessions = IntStream.range(
+                        0, run.getEndpoints().sqlAddresses().size())
+                .mapToObj(this::openSession)
+                .toList();
+        try {
+            AtomicLong lastStaleMicros = new AtomicLong(Timestamps.getCurrentMicros());
+            Waiting.waitUntil("every node answers with a fresh snapshot", RECOVERY_TIMEOUT, () -> {
+                run.getChanges().checkFailure();
+                if (!sessions.stream().allMatch(session -> probeLagMicros(session) < RECOVERED_LAG_MICROS)) {
+                    lastStaleMicros.set(Timestamps.getCurrentMicros());
+                }
+                return Timestamps.getCurrentMicros() - lastStaleMicros.get() > Timestamps.toMicros(STABLE_PERIOD);
+            });
+        } finally {
+            sessions.forEach(QuerySession::close);
+            if (nodeFaults != null) {
+                nodeFaults.checkAllRunning();
+            }
+        }
+    }
+
+    private void injectNodeFault(Fault fault, NodeFaults faults)
+            throws IOException, SQLException, InterruptedException {
+        LocalCluster nodes = faults.getNodes();
+        switch (fault) {
+            case KILL -> killAndRestart(nodes);
+            case PAUSE -> {
+                faults.sendSignal(victimNodeId, "STOP");
+                Thread.sleep(OUTAGE);
+                faults.sendSignal(victimNodeId, "CONT");
+            }
+            case PARTITION -> {
+                faults.network().isolateNode(victimNodeId);
+                Thread.sleep(OUTAGE);
+                faults.network().healPartition();
+            }
+            case EMPTY_DISK -> {
+                nodes.killNode(victimNodeId);
+                faults.deleteDisk(victimNodeId);
+                restartVictim(nodes);
+            }
+            case OLD_DISK -> {
+                nodes.killNode(victimNodeId);
+                faults.backUpDisk(victimNodeId);
+                restartVictim(nodes);
+                awaitRecovery();
+                nodes.killNode(victimNodeId);
+                faults.restoreDisk(victimNodeId);
+                restartVictim(nodes);
+            }
+            case KILL_ALL -> killAllNodes(nodes);
+            case KILL_DURING_LARGE_TRANSACTION -> {
+                victimNodeId = findLeaderNodeId(0);
+                Timestamps.sleepUntil(run.getStartMicros() + ChangeMix.FIRST_BULK_MICROS + BULK_KILL_DELAY_MICROS);
+                killAndRestart(nodes);
+            }
+            case KILL_DURING_REWRITE, KILL_DURING_CHECKPOINT -> {
+                victimNodeId = findLeaderNodeId(0);
+                new UploadWatcher(faults.cluster().getDirectory(), RECOVERY_TIMEOUT)
+                        .awaitUpload(fault == Fault.KILL_DURING_REWRITE ? "rewrite" : "checkpoint");
+                killAndRestart(nodes);
+            }
+            case ROLLING_RESTART -> {
+                for (victimNodeId = 1; victimNodeId <= ManagedCluster.NODE_COUNT; victimNodeId++) {
+                    nodes.stopNode(victimNodeId);
+                    restartVictim(nodes);
+                    awaitRecovery();
+                }
+            }
+            case REDELIVERY -> throw new IllegalArgumentException("fault=redelivery does not concern a node");
+        }
+    }
+
+    private void killAndRestart(LocalCluster nodes) throws IOException, InterruptedException {
+        injectedMicros = Timestamps.getCurrentMicros();
+        nodes.killNode(victimNodeId);
+        Thread.sleep(OUTAGE);
+        restartVictim(nodes);
+    }
+
+    private void restartVictim(LocalCluster nodes) throws IOException, InterruptedException {
+        long startMicros = Timestamps.getCurrentMicros();
+        nodes.startNode(victimNodeId);
+        awaitFirstAnswer(startMicros);
+    }
+
+    private void killAllNodes(LocalCluster nodes) throws IOException, SQLException, InterruptedException {
+        nodes.kill();
+        Redelivery redelivery = new Redelivery(run, run.getChanges().getFeeds());
+        long savedMicros = redelivery.disconnectSources();
+        long startMicros = Timestamps.getCurrentMicros();
+        nodes.start(Objects.requireNonNull(nodes.findOptions()));
+        awaitFirstAnswer(startMicros);
+        redelivery.reconnectSources();
+        for (Table table : Table.values()) {
+            if (!run.auditTable(table, table.ordinal(), savedMicros)) {
+                throw new LivemirrorException(
+                        SqlState.SYSTEM_ERROR,
+                        "after the restart, %s was not readable at the saved watermark %s"
+                                .formatted(table.getName(), Timestamps.toInstant(savedMicros)));
+            }
+        }
+        redelivery.redeliverLogs();
+    }
+
+    private void awaitFirstAnswer(long startMicros) throws InterruptedException {
+        try (QuerySession session = openSession(victimNodeId - 1)) {
+            Waiting.waitUntil(
+                    "node %d answers a query".formatted(victimNodeId),
+                    RECOVERY_TIMEOUT,
+                    () -> probeLagMicros(session) < Long.MAX_VALUE);
+        }
+        restartMicros = Math.max(restartMicros, Timestamps.getCurrentMicros() - startMicros);
+    }
+
+    /** Returns a session that connects only to the node with {@code nodeIndex}. */
+    private QuerySession openSession(int nodeIndex) {
+        ClusterEndpoints node = ClusterEndpoints.fromIngestAddresses(
+                List.of(run.getEndpoints().ingestAddresses().get(nodeIndex)));
+        return new QuerySession(node, 0, new QuerySession.Settings(Duration.ofSeconds(5), Duration.ZERO, true));
+    }
+
+    /** Returns the lag of one probe, or {@link Long#MAX_VALUE} if it failed. Its answer joins the history. */
+    private long probeLagMicros(QuerySession session) {
+        Observation probe = session.executeQuery(QueryTemplate.PROBE, 0, Timestamps.getCurrentMicros(), false);
+        if (probe.answer() == null) {
+            return Long.MAX_VALUE;
+        }
+        run.recordObservation(probe);
+        return probe.sentMicros() - probe.answer().snapshotMicros();
+    }
+
+    private int findLeaderNodeId(int sourceIndex) throws SQLException {
+        try (Connection connection = run.getEndpoints().openConnection(0, RECOVERY_TIMEOUT)) {
+            String sql = "SELECT leader_node_id FROM system.sources WHERE name = '%s'"
+                    .formatted(Workload.formatSourceName(sourceIndex));
+            return (int) Query.sumColumn(ResultReader.queryRows(connection, sql), 0);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.livemirror.workload.verify;
+
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.LoadRun;
+import io.livemirror.workload.driver.ProgressMeter;
+import io.livemirror.workload.driver.QueryMix;
+import io.livemirror.workload.history.FaultWindow;
+import io.livemirror.workload.history.History;
+import io.livemirror.workload.model.ChangeMix;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a workload with its queries while a schedule of faults is injected, and records the history. */
+public record FaultTest(
+        Workload workload, List<Fault> schedule, Duration minimumDuration, Duration tick, PrintStream progress) {
+    /** All dashboards and a lighter analyst load than the benchmark's, so that a small machine can run it. */
+    private static final QueryMix QUERY_MIX = new QueryMix(21, 40, 30, 1, true);
+
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(20);
+    private static final Duration HEALTHY_PERIOD = Duration.ofSeconds(3);
+    private static final long PROGRESS_INTERVAL_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
+    private static final int MIN_BULK_CHANGE_COUNT = 200_000;
+
+    /** Returns a mix that keeps the tables' size, so that files are soon rewritten, and that changes keys. */
+    public static ChangeMix createChangeMix(List<Fault> schedule, long rate) {
+        ChangeMix mix = ChangeMix.SOAK.withKeyChanges();
+        return schedule.contains(Fault.KILL_DURING_LARGE_TRANSACTION)
+                ? mix.withBulkTransactions(
+                        Math.clamp(rate, MIN_BULK_CHANGE_COUNT, 1_000_000), 365 * Timestamps.MICROS_PER_DAY)
+                : mix;
+    }
+
+    /** Without {@code nodeFaults}, the schedule runs once and the caller injects other faults from outside. */
+    public History recordHistory(ClusterEndpoints endpoints, @Nullable NodeFaults nodeFaults)
+            throws IOException, SQLException, InterruptedException {
+        try (LoadRun run = new LoadRun(
+                endpoints,
+                workload,
+                IntStream.range(0, workload.sourceCount()).boxed().toList(),
+                QUERY_MIX,
+                tick,
+                progress)) {
+            run.loadRows();
+            run.startLoad(0, SAMPLE_INTERVAL);
+            progress.println("The load started at " + Timestamps.toInstant(run.getStartMicros()));
+            long endMicros = run.getStartMicros() + Timestamps.toMicros(minimumDuration);
+            FaultInjector injector = new FaultInjector(run, nodeFaults);
+            ProgressMeter meter = new ProgressMeter(run);
+            List<FaultWindow> windows = new ArrayList<>();
+            injector.awaitRecovery();
+            List<Fault> round = schedule.stream()
+                    .sorted(Comparator.comparing(fault -> fault != Fault.KILL_DURING_LARGE_TRANSACTION))
+                    .toList();
+            do {
+                for (Fault fault : round) {
+                    Thread.sleep(HEALTHY_PERIOD);
+                    progress.println("Injecting " + fault);
+                    windows.add(injector.injectFault(fault));
+                    reportProgress(meter);
+                }
+                round = round.stream()
+                        .filter(fault -> fault != Fault.KILL_DURING_LARGE_TRANSACTION)
+                        .toList();
+            } while (nodeFaults != null && !round.isEmpty() && Timestamps.getCurrentMicros() < endMicros);
+            while (Timestamps.getCurrentMicros() < endMicros) {
+                Timestamps.sleepUntil(Math.min(endMicros, Timestamps.getCurrentMicros() + PROGRESS_INTERVAL_MICROS));
+                reportProgress(meter);
+            }
+            injector.awaitRecovery();
+            run.scheduleEnd(Timestamps.getCurrentMicros());
+            run.awaitChanges();
+            return run.finishRun(windows);
+        }
+    }
+
+    private void reportProgress(ProgressMeter meter) {
+        meter.finishInterval();
+        progress.println(meter.formatProgress());
+    }
+}
