@@ -57,6 +57,18 @@ public sealed interface JsonValue {
         return quoted.append('"').toString();
     }
 
+    /** Returns the result of {@code jsonb_typeof}. */
+    default String getTypeName() {
+        return switch (this) {
+            case JsonNull _ -> "null";
+            case JsonBoolean _ -> "boolean";
+            case JsonNumber _ -> "number";
+            case JsonString _ -> "string";
+            case JsonArray _ -> "array";
+            case JsonObject _ -> "object";
+        };
+    }
+
     default String format() {
         StringBuilder text = new StringBuilder();
         appendValue(text, this);

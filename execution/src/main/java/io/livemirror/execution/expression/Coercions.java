@@ -1,0 +1,182 @@
+package io.livemirror.execution.expression;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.Expression.Cast;
+import io.livemirror.execution.expression.Expression.Parameter;
+import io.livemirror.execution.function.Casts;
+import java.time.ZoneOffset;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's rules for when one type converts to another, and for the common type of several. */
+public final class Coercions {
+    /** Each converts implicitly to the later ones, and by assignment to the earlier ones. */
+    private static final List<TypeKind> NUMBER_KINDS = List.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
+    private static final List<TypeKind> DATE_KINDS = List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+    private static final Set<TypeKind> PREFERRED_KINDS = EnumSet.of(TypeKind.BOOLEAN, TypeKind.TEXT, TypeKind.DOUBLE, TypeKind.OID, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);
+
+    /** The weakest context in which a conversion is allowed. */
+    private enum Context {
+        IMPLICIT, ASSIGNMENT, EXPLICIT, NEVER
+    }
+
+    private Coercions() {}
+
+    public static boolean canCoerceImplicitly(DataType source, DataType target) {
+        return findContext(source, target) == Context.IMPLICIT;
+    }
+
+    /** Returns an expression of exactly {@code type}. */
+    public static Expression coerceImplicitly(Expression expression, DataType type) {
+        return coerce(expression, type, Context.IMPLICIT);
+    }
+
+    public static Expression coerceForAssignment(Expression expression, DataType type) {
+        return coerce(expression, type, Context.ASSIGNMENT);
+    }
+
+    public static Expression castExplicitly(Expression expression, DataType type) {
+        return coerce(expression, type, Context.EXPLICIT);
+    }
+
+    /** Coerces a function's argument. One that differs from {@code type} only by its modifiers keeps them. */
+    public static Expression coerceArgument(Expression expression, DataType type) {
+        return expression.type().kind() == type.kind() && Casts.isIdentity(expression.type(), type) ? expression : coerceImplicitly(expression, type);
+    }
+
+    public static Expression coerceToBoolean(Expression expression, String clause) {
+        if (!canCoerceImplicitly(expression.type(), DataType.BOOLEAN)) {
+            throw new LivemirrorException(SqlState.DATATYPE_MISMATCH, "argument of " + clause + " must be type boolean, not type " + expression.type().formatName());
+        }
+        return coerceImplicitly(expression, DataType.BOOLEAN);
+    }
+
+    /** Gives an untyped literal or parameter the type text. */
+    public static Expression resolveUnknown(Expression expression) {
+        return expression.type().kind() == TypeKind.UNKNOWN ? coerceImplicitly(expression, DataType.TEXT) : expression;
+    }
+
+    /** Returns the type of a CASE, UNION or similar construct. It has modifiers only if all inputs have the same. */
+    public static DataType findCommonType(String clause, List<DataType> types) {
+        DataType common = selectCommonType(types);
+        for (DataType type : types) {
+            if (type.kind() != TypeKind.UNKNOWN && type.kind().getCategory() != common.kind().getCategory()) {
+                throw new LivemirrorException(SqlState.DATATYPE_MISMATCH, clause + " types " + common.formatName() + " and " + type.removeModifiers().formatName() + " cannot be matched");
+            }
+        }
+        for (DataType type : types) {
+            if (!canCoerceImplicitly(type, common)) {
+                throw new LivemirrorException(SqlState.CANNOT_COERCE, clause + " could not convert type " + type.removeModifiers().formatName() + " to " + common.formatName());
+            }
+        }
+        return types.stream().distinct().count() == 1 && types.getFirst().kind() != TypeKind.UNKNOWN ? types.getFirst() : common;
+    }
+
+    /** Returns the common type without modifiers, or null if the types have none. */
+    static @Nullable DataType findCompatibleType(List<DataType> types) {
+        DataType common = selectCommonType(types);
+        boolean isCompatible = types.stream().allMatch(type -> type.kind() == TypeKind.UNKNOWN || (type.kind().getCategory() == common.kind().getCategory() && canCoerceImplicitly(type, common)));
+        return isCompatible ? common : null;
+    }
+
+    private static DataType selectCommonType(List<DataType> types) {
+        DataType common = DataType.UNKNOWN;
+        for (DataType type : types) {
+            boolean isWider = type.kind().getCategory() == common.kind().getCategory() && !isPreferred(common) && canCoerceImplicitly(common, type) && !canCoerceImplicitly(type, common);
+            if (common.kind() == TypeKind.UNKNOWN || isWider) {
+                common = type.removeModifiers();
+            }
+        }
+        return common.kind() == TypeKind.UNKNOWN ? DataType.TEXT : common;
+    }
+
+    static boolean isPreferred(DataType type) {
+        return PREFERRED_KINDS.contains(type.kind());
+    }
+
+    private static Expression coerce(Expression expression, DataType type, Context context) {
+        DataType source = expression.type();
+        if (source.equals(type)) {
+            return expression;
+        }
+        if (findContext(source, type).compareTo(context) > 0) {
+            throw new LivemirrorException(context == Context.EXPLICIT ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH, "cannot cast type " + source.removeModifiers().formatName() + " to " + type.removeModifiers().formatName());
+        }
+        Expression operand = source.kind() == TypeKind.UNKNOWN ? assignType(expression, type.removeModifiers()) : expression;
+        // Only a length distinguishes an explicit cast, and equal casts must be equal expressions.
+        return operand.type().equals(type) ? operand : new Cast(operand, type, context == Context.EXPLICIT && type.precision() != DataType.UNSPECIFIED);
+    }
+
+    /** Parses an untyped literal now, unless its value depends on the session. */
+    private static Expression assignType(Expression expression, DataType type) {
+        if (expression instanceof Parameter parameter) {
+            return new Parameter(parameter.index(), type);
+        }
+        if (!(expression instanceof Literal literal)) {
+            return expression;
+        }
+        if (!(Literals.toObject(literal) instanceof String text)) {
+            return Literal.ofNull(type);
+        }
+        TypeKind kind = Objects.requireNonNullElse(type.elementKind(), type.kind());
+        if (kind.isOidAlias() || (type.kind().getCategory() == 'D' && Casts.isRelativeTime(text))) {
+            return literal;
+        }
+        Literal value = Literals.parseText(type, text, ZoneOffset.UTC);
+        boolean usesSessionZone = kind == TypeKind.TIMESTAMPTZ && !value.equals(Literals.parseText(type, text, ZoneOffset.ofHours(-1)));
+        return usesSessionZone ? literal : value;
+    }
+
+    private static Context findContext(DataType source, DataType target) {
+        TypeKind from = source.kind();
+        TypeKind to = target.kind();
+        if (from == TypeKind.ARRAY && to == TypeKind.ARRAY) {
+            return findContext(source.getElementType(), target.getElementType());
+        }
+        if (from == to || from == TypeKind.UNKNOWN) {
+            return Context.IMPLICIT;
+        }
+        for (List<TypeKind> kinds : List.of(NUMBER_KINDS, DATE_KINDS)) {
+            if (kinds.contains(from) && kinds.contains(to)) {
+                return kinds.indexOf(from) < kinds.indexOf(to) ? Context.IMPLICIT : Context.ASSIGNMENT;
+            }
+        }
+        if (to.isString()) {
+            boolean isImplicit = from == TypeKind.NAME || from == TypeKind.INTERNAL_CHAR ? to == TypeKind.TEXT : from.isString();
+            return isImplicit ? Context.IMPLICIT : Context.ASSIGNMENT;
+        }
+        if (from.isString()) {
+            return to == TypeKind.REGCLASS && (from == TypeKind.TEXT || from == TypeKind.VARCHAR) ? Context.IMPLICIT : to == TypeKind.INTERNAL_CHAR ? Context.ASSIGNMENT : Context.EXPLICIT;
+        }
+        return findSpecialContext(from, to);
+    }
+
+    private static Context findSpecialContext(TypeKind from, TypeKind to) {
+        boolean isFromOid = from == TypeKind.OID || from.isOidAlias();
+        if (((from.isInteger() || from == TypeKind.OID) && to.isOidAlias()) || ((from.isInteger() || isFromOid) && to == TypeKind.OID) || (from == TypeKind.TIME && to == TypeKind.INTERVAL)) {
+            return Context.IMPLICIT;
+        }
+        boolean isAssignment = switch (to) {
+            case INTEGER, BIGINT -> isFromOid;
+            case TIME -> from == TypeKind.TIMESTAMP || from == TypeKind.TIMESTAMPTZ || from == TypeKind.INTERVAL;
+            case JSON -> from == TypeKind.JSONB;
+            case JSONB -> from == TypeKind.JSON;
+            default -> false;
+        };
+        boolean isExplicit = switch (from) {
+            case BOOLEAN, INTERNAL_CHAR -> to == TypeKind.INTEGER;
+            case INTEGER -> to == TypeKind.BOOLEAN || to == TypeKind.INTERNAL_CHAR || to == TypeKind.BYTEA;
+            case SMALLINT, BIGINT -> to == TypeKind.BYTEA;
+            case BYTEA -> to.isInteger();
+            case JSONB -> to == TypeKind.BOOLEAN || NUMBER_KINDS.contains(to);
+            default -> false;
+        };
+        return isAssignment ? Context.ASSIGNMENT : isExplicit ? Context.EXPLICIT : Context.NEVER;
+    }
+}

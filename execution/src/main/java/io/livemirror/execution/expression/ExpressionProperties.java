@@ -1,0 +1,65 @@
+package io.livemirror.execution.expression;
+
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.Expression.ArrayComparison;
+import io.livemirror.execution.expression.Expression.Call;
+import io.livemirror.execution.expression.Expression.Cast;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Expression.OuterReference;
+import io.livemirror.execution.expression.Expression.Parameter;
+import io.livemirror.execution.function.Casts;
+import io.livemirror.execution.function.FunctionDefinition.Volatility;
+import java.util.Objects;
+
+/** What the value of an expression depends on, besides its input columns. */
+public final class ExpressionProperties {
+    private ExpressionProperties() {}
+
+    /** Returns whether two evaluations on the same row can differ. */
+    public static boolean isVolatile(Expression expression) {
+        return Expressions.containsNode(expression, node -> hasVolatility(node, Volatility.VOLATILE));
+    }
+
+    /** Returns whether the value depends only on the input columns: not on parameters, the session or its time zone. */
+    public static boolean isImmutable(Expression expression) {
+        return !Expressions.containsNode(expression, node -> !isImmutableNode(node));
+    }
+
+    /** Returns whether the expression still reads the session after constant folding, and so must run on its node. */
+    public static boolean requiresSession(Expression expression) {
+        return Expressions.containsNode(expression, node -> readsSession(node) && Expressions.containsNode(node, ExpressionProperties::variesByRow));
+    }
+
+    private static boolean variesByRow(Expression node) {
+        return node instanceof ColumnReference || node instanceof OuterReference || hasVolatility(node, Volatility.VOLATILE);
+    }
+
+    /** Returns whether {@code node} itself, whatever its children do, depends only on their values. */
+    static boolean isImmutableNode(Expression node) {
+        if (node instanceof Parameter || node instanceof OuterReference || readsSession(node) || hasVolatility(node, Volatility.VOLATILE)) {
+            return false;
+        }
+        if (node instanceof ArrayComparison comparison) {
+            return isImmutable(comparison.predicate());
+        }
+        boolean mayUseZone = node instanceof Call || node instanceof Cast;
+        return !mayUseZone || !(hasTimeZone(node) || Expressions.getChildren(node).stream().anyMatch(ExpressionProperties::hasTimeZone));
+    }
+
+    private static boolean hasTimeZone(Expression node) {
+        return node.type().kind() == TypeKind.TIMESTAMPTZ || node.type().elementKind() == TypeKind.TIMESTAMPTZ;
+    }
+
+    private static boolean readsSession(Expression node) {
+        if (node instanceof Cast cast) {
+            TypeKind kind = Objects.requireNonNullElse(cast.type().elementKind(), cast.type().kind());
+            boolean isRelativeTime = kind.getCategory() == 'D' && cast.operand() instanceof Literal literal && Literals.toObject(literal) instanceof String text && Casts.isRelativeTime(text);
+            return isRelativeTime || (kind.isOidAlias() && kind != TypeKind.REGTYPE);
+        }
+        return hasVolatility(node, Volatility.SESSION);
+    }
+
+    static boolean hasVolatility(Expression node, Volatility volatility) {
+        return node instanceof Call call && CallResolver.findDefinition(call).volatility() == volatility;
+    }
+}

@@ -1,0 +1,197 @@
+package io.livemirror.execution.expression;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.IntervalParser;
+import io.livemirror.core.type.NumberText;
+import io.livemirror.core.type.TimeUnit;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.TypeNames;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.execution.expression.Expression.ArrayComparison;
+import io.livemirror.execution.expression.Expression.Call;
+import io.livemirror.execution.expression.Expression.Case;
+import io.livemirror.execution.expression.Expression.Coalesce;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Expression.Comparison;
+import io.livemirror.execution.expression.Expression.InList;
+import io.livemirror.execution.expression.Expression.IsNull;
+import io.livemirror.execution.expression.Expression.Not;
+import io.livemirror.execution.expression.Expression.Or;
+import io.livemirror.execution.expression.Expression.When;
+import io.livemirror.execution.function.FunctionRegistry;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds typed expressions for the binder, with PostgreSQL's overloads, result types and error codes. */
+public final class ExpressionResolver {
+    /** The types whose name, called as a function of one argument, is a cast. */
+    private static final Set<String> CAST_FUNCTIONS = Set.of("bool", "int2", "int4", "int8", "float4", "float8", "text", "name", "oid", "date", "timestamptz", "regclass");
+
+    private ExpressionResolver() {}
+
+    /** Returns an unquoted number as the first of integer, bigint and numeric that holds it. */
+    public static Literal resolveNumber(String text) {
+        BigInteger integer = NumberText.findInteger(text);
+        if (integer == null || integer.bitLength() >= Long.SIZE) {
+            return Literals.fromObject(DataType.NUMERIC, NumberText.parseNumeric(text));
+        }
+        return Literal.ofLong(integer.bitLength() < Integer.SIZE ? DataType.INTEGER : DataType.BIGINT, integer.longValue());
+    }
+
+    /** Returns {@code INTERVAL 'text' firstField TO lastField}. For a single field, both names are the same. */
+    public static Expression resolveInterval(String text, String firstField, String lastField) {
+        TimeUnit first = Objects.requireNonNull(TimeUnit.findByName(firstField), firstField);
+        TimeUnit last = Objects.requireNonNull(TimeUnit.findByName(lastField), lastField);
+        return Literals.fromObject(DataType.INTERVAL, IntervalParser.parse(text, first, last));
+    }
+
+    public static Expression resolveOperator(String operator, Expression left, Expression right) {
+        ComparisonOperator comparison = ComparisonOperator.findBySymbol(operator);
+        return comparison != null ? resolveComparison(comparison, left, right) : CallResolver.resolveCall(operator, List.of(left, right));
+    }
+
+    public static Expression resolvePrefixOperator(String operator, Expression operand) {
+        return CallResolver.resolveCall(operator, List.of(operand));
+    }
+
+    public static Expression resolveComparison(ComparisonOperator operator, Expression left, Expression right) {
+        boolean isDistinctTest = operator == ComparisonOperator.DISTINCT || operator == ComparisonOperator.NOT_DISTINCT;
+        Literal untypedNull = Literal.ofNull(DataType.UNKNOWN);
+        if (isDistinctTest && (left.equals(untypedNull) || right.equals(untypedNull))) {
+            Expression isNull = new IsNull(left.equals(untypedNull) ? right : left);
+            return operator == ComparisonOperator.DISTINCT ? new Not(isNull) : isNull;
+        }
+        return ComparisonResolver.resolveComparison(operator, left, right);
+    }
+
+    public static Expression resolveFunction(String name, List<Expression> arguments) {
+        if (name.equals("coalesce") || name.equals("greatest") || name.equals("least")) {
+            DataType type = Coercions.findCommonType(name.toUpperCase(Locale.ROOT), CallResolver.getTypes(arguments));
+            List<Expression> operands = coerceAll(arguments, type);
+            return name.equals("coalesce") ? new Coalesce(operands, type) : new Call(name, operands, checkComparable(type));
+        }
+        if (name.equals("nullif") && arguments.size() == 2) {
+            return resolveNullIf(arguments.getFirst(), arguments.getLast());
+        }
+        if (arguments.size() == 1) {
+            Expression argument = arguments.getFirst();
+            if (CAST_FUNCTIONS.contains(name)) {
+                return Coercions.castExplicitly(argument, TypeNames.resolveType(name, List.of()));
+            }
+            if (name.equals("age")) {
+                Expression today = CallResolver.resolveCall("current_date", List.of());
+                return CallResolver.resolveCall(name, List.of(argument.type().kind() == TypeKind.TIMESTAMP ? Coercions.coerceImplicitly(today, DataType.TIMESTAMP) : today, argument));
+            }
+            if (name.equals("pg_typeof") && argument instanceof Literal) {
+                return new Call(name, arguments, DataType.of(TypeKind.REGTYPE));
+            }
+        }
+        return CallResolver.resolveCall(name, arguments);
+    }
+
+    /** The result has the type that the equality operator gives its first operand. */
+    private static Expression resolveNullIf(Expression value, Expression other) {
+        if (ExpressionProperties.isVolatile(value)) {
+            throw LivemirrorException.createUnsupported("NULLIF of a volatile expression");
+        }
+        Expression result = Coercions.coerceArgument(value, ComparisonResolver.resolveLeftType(value, other));
+        Expression isEqual = ComparisonResolver.resolveComparison(ComparisonOperator.EQUAL, value, other);
+        DataType type = value.type().removeModifiers().equals(result.type()) ? value.type() : result.type();
+        return new Case(List.of(new When(isEqual, Literal.ofNull(type))), type.equals(value.type()) ? value : result, type);
+    }
+
+    public static boolean isSetReturning(String name) {
+        return FunctionRegistry.getOverloads(name).stream().anyMatch(overload -> overload.rowGenerator() != null);
+    }
+
+    /** Returns {@code type}, or fails if its values have no order. */
+    public static DataType checkComparable(DataType type) {
+        if (!ValueOrder.isComparable(type)) {
+            throw new LivemirrorException(SqlState.UNDEFINED_FUNCTION, "could not identify a comparison function for type " + type.formatName());
+        }
+        return type;
+    }
+
+    public static Expression resolveCase(List<When> branches, @Nullable Expression otherwise) {
+        Expression defaultResult = otherwise == null ? Literal.ofNull(DataType.UNKNOWN) : otherwise;
+        List<Expression> conditions = branches.stream().map(branch -> Coercions.coerceToBoolean(branch.condition(), "CASE/WHEN")).toList();
+        // PostgreSQL considers the ELSE result first.
+        DataType type = Coercions.findCommonType("CASE", Stream.concat(Stream.of(defaultResult), branches.stream().map(When::result)).map(Expression::type).toList());
+        List<When> coerced = IntStream.range(0, branches.size()).mapToObj(index -> new When(conditions.get(index), Coercions.coerceImplicitly(branches.get(index).result(), type))).toList();
+        return new Case(coerced, Coercions.coerceImplicitly(defaultResult, type), type);
+    }
+
+    /** Two or more values without columns are first coerced to a type in common with the operand, if there is one. */
+    public static Expression resolveInList(Expression operand, List<Expression> values) {
+        List<Expression> constants = values.stream().filter(value -> Expressions.findColumns(value).isEmpty()).toList();
+        DataType common = constants.size() < 2 ? null : Coercions.findCompatibleType(Stream.concat(Stream.of(operand), constants.stream()).map(Expression::type).toList());
+        Map<Expression, List<Expression>> valuesByOperand = new LinkedHashMap<>();
+        for (Expression value : values) {
+            Expression coerced = common != null && Expressions.findColumns(value).isEmpty() ? Coercions.coerceImplicitly(value, common) : value;
+            Comparison comparison = ComparisonResolver.resolveComparison(ComparisonOperator.EQUAL, operand, coerced);
+            valuesByOperand.computeIfAbsent(comparison.left(), _ -> new ArrayList<>()).add(comparison.right());
+        }
+        List<Expression> alternatives = new ArrayList<>();
+        valuesByOperand.forEach((left, group) -> alternatives.add(group.size() == 1 ? new Comparison(ComparisonOperator.EQUAL, left, group.getFirst()) : new InList(left, group)));
+        return alternatives.size() == 1 ? alternatives.getFirst() : new Or(alternatives);
+    }
+
+    public static Expression resolveArrayComparison(String operator, Expression operand, Expression array, boolean all) {
+        Expression typedArray = array;
+        if (array.type().kind() == TypeKind.UNKNOWN) {
+            List<Expression> operands = Expressions.getChildren(resolveOperator(operator, operand, Literal.ofNull(DataType.UNKNOWN)));
+            typedArray = Coercions.coerceImplicitly(array, DataType.ofArray(operand.type().kind() == TypeKind.CHAR && ComparisonOperator.findBySymbol(operator) != null ? DataType.of(TypeKind.CHAR) : operands.getLast().type().removeModifiers()));
+        }
+        if (typedArray.type().kind() != TypeKind.ARRAY) {
+            throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        }
+        Expression element = new ColumnReference(1, typedArray.type().getElementType());
+        Expression typedOperand = operand;
+        if (operand.type().kind() == TypeKind.UNKNOWN) {
+            typedOperand = Coercions.coerceImplicitly(operand, Expressions.getChildren(resolveOperator(operator, Literal.ofNull(DataType.UNKNOWN), element)).getFirst().type());
+        }
+        Expression predicate = resolveOperator(operator, new ColumnReference(0, typedOperand.type()), element);
+        if (predicate.type().kind() != TypeKind.BOOLEAN) {
+            throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        return new ArrayComparison(typedOperand, typedArray, predicate, all);
+    }
+
+    /** Returns {@code ARRAY[elements]}, with the {@code elementType} of an enclosing cast if there is one. */
+    public static Expression resolveArray(List<Expression> elements, @Nullable DataType elementType) {
+        if (elementType == null && elements.isEmpty()) {
+            throw new LivemirrorException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+        }
+        elements.forEach(element -> DataType.ofArray(element.type()));
+        DataType type = elementType != null ? elementType : Coercions.findCommonType("ARRAY", CallResolver.getTypes(elements));
+        if (elements.isEmpty()) {
+            return Literals.fromObject(DataType.ofArray(type), List.of());
+        }
+        return new Call("array", elements.stream().map(element -> Coercions.castExplicitly(element, type)).toList(), DataType.ofArray(type));
+    }
+
+    public static Expression resolveSubscript(Expression array, Expression index) {
+        if (array.type().kind() == TypeKind.JSONB) {
+            return resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT));
+        }
+        if (array.type().kind() != TypeKind.ARRAY) {
+            throw new LivemirrorException(SqlState.DATATYPE_MISMATCH, "cannot subscript type " + array.type().formatName() + " because it does not support subscripting");
+        }
+        return new Call("array_element", List.of(array, Coercions.coerceForAssignment(index, DataType.INTEGER)), array.type().getElementType());
+    }
+
+    private static List<Expression> coerceAll(List<Expression> expressions, DataType type) {
+        return expressions.stream().map(expression -> Coercions.coerceImplicitly(expression, type)).toList();
+    }
+}

@@ -1,0 +1,131 @@
+package io.livemirror.execution.function;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Interval;
+import io.livemirror.core.type.JsonValue;
+import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.Call;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The boxed arguments of one row, with the call that they belong to. */
+public final class Arguments {
+    private final Call call;
+    private final EvaluationContext context;
+    private final @Nullable Object[] values;
+
+    public Arguments(Call call, EvaluationContext context) {
+        this.call = call;
+        this.context = context;
+        values = new Object[call.arguments().size()];
+        for (int index = 0; index < values.length; index++) {
+            if (call.arguments().get(index) instanceof Literal literal) {
+                values[index] = Literals.toObject(literal);
+            }
+        }
+    }
+
+    /** Reads the arguments that are not constants, and returns whether no argument is null. */
+    public boolean loadRow(ColumnVector[] vectors, int rowIndex) {
+        boolean isComplete = true;
+        for (int index = 0; index < values.length; index++) {
+            Expression argument = call.arguments().get(index);
+            if (!(argument instanceof Literal)) {
+                values[index] = Values.readNullable(argument.type(), vectors[index], rowIndex);
+            }
+            isComplete &= values[index] != null;
+        }
+        return isComplete;
+    }
+
+    int getCount() {
+        return values.length;
+    }
+
+    DataType getType(int index) {
+        return call.arguments().get(index).type();
+    }
+
+    DataType getResultType() {
+        return call.type();
+    }
+
+    EvaluationContext getContext() {
+        return context;
+    }
+
+    ZoneId getZone() {
+        return context.getTimeZone();
+    }
+
+    @Nullable Object[] getValues() {
+        return values;
+    }
+
+    @Nullable Object findValue(int index) {
+        return index < values.length ? values[index] : null;
+    }
+
+    Object getValue(int index) {
+        return Objects.requireNonNull(values[index]);
+    }
+
+    boolean getBoolean(int index) {
+        return (Boolean) getValue(index);
+    }
+
+    long getLong(int index) {
+        return (Long) getValue(index);
+    }
+
+    int getInt(int index) {
+        return (int) getLong(index);
+    }
+
+    double getDouble(int index) {
+        return (Double) getValue(index);
+    }
+
+    Numeric getNumeric(int index) {
+        return (Numeric) getValue(index);
+    }
+
+    String getString(int index) {
+        return (String) getValue(index);
+    }
+
+    /** Returns the string argument, or {@code defaultValue} if the call omits it. */
+    String getString(int index, String defaultValue) {
+        return index < values.length ? getString(index) : defaultValue;
+    }
+
+    byte[] getBytes(int index) {
+        return Values.toBytes(getValue(index));
+    }
+
+    Interval getInterval(int index) {
+        return (Interval) getValue(index);
+    }
+
+    JsonValue getJson(int index) {
+        return (JsonValue) getValue(index);
+    }
+
+    List<?> getArray(int index) {
+        return (List<?>) getValue(index);
+    }
+
+    /** Returns what the argument's output function prints. */
+    String formatValue(int index) {
+        return TextFormat.formatObject(getType(index), getValue(index), getZone());
+    }
+}

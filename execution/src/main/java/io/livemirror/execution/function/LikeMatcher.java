@@ -1,0 +1,168 @@
+package io.livemirror.execution.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Utf8;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Expression.Call;
+import java.io.ByteArrayOutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A compiled LIKE pattern that matches UTF-8 bytes, in time proportional to the text times the pattern at worst. */
+final class LikeMatcher {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+    /** Stands for {@code _} in a segment. Text never contains it. */
+    private static final byte ANY_CHARACTER = 0;
+
+    /** The parts between percent signs. The first and last are anchored, and may be empty. */
+    private final byte[][] segments;
+    private final int lastSegmentCodePoints;
+    private final boolean ignoresCase;
+    private final boolean endsWithEscape;
+
+    private LikeMatcher(String pattern, boolean ignoresCase) {
+        this.ignoresCase = ignoresCase;
+        List<byte[]> parts = new ArrayList<>();
+        ByteArrayOutputStream segment = new ByteArrayOutputStream();
+        boolean isEscaped = false;
+        for (byte value : pattern.getBytes(UTF_8)) {
+            if (isEscaped || (value != '\\' && value != '%' && value != '_')) {
+                segment.write(foldCase(value));
+            } else if (value == '_') {
+                segment.write(ANY_CHARACTER);
+            } else if (value == '%') {
+                parts.add(segment.toByteArray());
+                segment.reset();
+            }
+            isEscaped = !isEscaped && value == '\\';
+        }
+        endsWithEscape = isEscaped;
+        if (isEscaped) {
+            // PostgreSQL fails only if matching reaches the escape character with text left.
+            segment.write(ANY_CHARACTER);
+            parts.add(segment.toByteArray());
+            segment.reset();
+        }
+        parts.add(segment.toByteArray());
+        segments = parts.toArray(byte[][]::new);
+        lastSegmentCodePoints = Utf8.countCodePoints(parts.getLast(), 0, segment.size());
+    }
+
+    static void register(FunctionRegistry registry) {
+        for (String operator : List.of("~~", "!~~", "~~*", "!~~*")) {
+            for (String type : List.of("text", "bpchar", "name")) {
+                registry.addKernel("%s(%s, text) bool".formatted(operator, type), LikeMatcher::createKernel);
+            }
+        }
+        registry.addUnsupported("~~(bytea, bytea)", "!~~(bytea, bytea)");
+        registry.addFunction("like_escape(text, text) text", row -> replaceEscape(row.getString(0), row.getString(1)));
+    }
+
+    private static Kernel createKernel(Call call, EvaluationContext context) {
+        boolean isNegated = call.name().startsWith("!");
+        boolean ignoresCase = call.name().endsWith("*");
+        if (RowKernels.findConstant(call, 1) instanceof String pattern) {
+            LikeMatcher matcher = new LikeMatcher(pattern, ignoresCase);
+            return RowKernels.fromSliceFunction((data, start, length) -> matcher.matchesText(data, start, start + length) != isNegated ? 1 : 0);
+        }
+        return RowKernels.fromRowFunction(row -> {
+            byte[] text = row.getBytes(0);
+            return new LikeMatcher(row.getString(1), ignoresCase).matchesText(text, 0, text.length) != isNegated;
+        }, true).createKernel(call, context);
+    }
+
+    static int readEscapeCharacter(String escape) {
+        if (escape.codePointCount(0, escape.length()) > 1) {
+            throw new LivemirrorException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string \"" + escape + "\": it must be empty or one character");
+        }
+        return escape.isEmpty() ? -1 : escape.codePointAt(0);
+    }
+
+    /** Rewrites a pattern with the {@code escape} character to one with backslashes. */
+    private static String replaceEscape(String pattern, String escape) {
+        int escapeCharacter = readEscapeCharacter(escape);
+        StringBuilder result = new StringBuilder();
+        boolean isEscaped = false;
+        for (int character : pattern.codePoints().toArray()) {
+            if (!isEscaped && character == escapeCharacter) {
+                result.append('\\');
+                isEscaped = true;
+            } else {
+                result.append(!isEscaped && character == '\\' ? "\\" : "").appendCodePoint(character);
+                isEscaped = false;
+            }
+        }
+        return result.toString();
+    }
+
+    private boolean matchesText(byte[] data, int start, int end) {
+        int index = matchSegment(segments[0], data, start, end);
+        if (segments.length == 1) {
+            return index == end;
+        }
+        for (int segmentIndex = 1; index >= 0 && segmentIndex < segments.length - 1; segmentIndex++) {
+            index = searchSegment(segments[segmentIndex], data, index, end);
+        }
+        if (index < 0) {
+            return false;
+        }
+        if (endsWithEscape) {
+            throw new LivemirrorException(SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+        }
+        int suffixStart = end;
+        for (int remaining = lastSegmentCodePoints; remaining > 0 && suffixStart > index; ) {
+            remaining -= Utf8.isContinuation(data[--suffixStart]) ? 0 : 1;
+        }
+        return matchSegment(segments[segments.length - 1], data, suffixStart, end) == end;
+    }
+
+    /** Returns the end of the segment's match at {@code start}, or -1. */
+    private int matchSegment(byte[] segment, byte[] data, int start, int end) {
+        int index = start;
+        for (byte expected : segment) {
+            if (index >= end || (expected != ANY_CHARACTER && expected != foldCase(data[index]))) {
+                return -1;
+            }
+            index = expected == ANY_CHARACTER ? Utf8.skipCodePoints(data, index, end, 1) : index + 1;
+        }
+        return index;
+    }
+
+    /** Returns the end of the segment's first match from {@code start}, or -1. */
+    private int searchSegment(byte[] segment, byte[] data, int start, int end) {
+        int index = start;
+        if (!ignoresCase && segment.length >= 2 && segment[0] != ANY_CHARACTER && segment[1] != ANY_CHARACTER) {
+            // Tests eight starting indexes at once for the segment's first two bytes.
+            long first = (segment[0] & 0xFFL) * LOW_BITS;
+            long second = (segment[1] & 0xFFL) * LOW_BITS;
+            for (; index + segment.length <= end && index + Long.BYTES < data.length; index += Long.BYTES) {
+                long difference = ((long) LONGS.get(data, index) ^ first) | ((long) LONGS.get(data, index + 1) ^ second);
+                for (long candidates = (difference - LOW_BITS) & ~difference & HIGH_BITS; candidates != 0; candidates &= candidates - 1) {
+                    int matchEnd = matchSegment(segment, data, index + Long.numberOfTrailingZeros(candidates) / Byte.SIZE, end);
+                    if (matchEnd >= 0) {
+                        return matchEnd;
+                    }
+                }
+            }
+        }
+        for (; index + segment.length <= end; index++) {
+            int matchEnd = index < end && Utf8.isContinuation(data[index]) ? -1 : matchSegment(segment, data, index, end);
+            if (matchEnd >= 0) {
+                return matchEnd;
+            }
+        }
+        return -1;
+    }
+
+    private byte foldCase(byte value) {
+        return ignoresCase && value >= 'A' && value <= 'Z' ? (byte) (value | 0x20) : value;
+    }
+}

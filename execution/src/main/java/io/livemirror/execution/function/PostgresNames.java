@@ -1,0 +1,37 @@
+package io.livemirror.execution.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Lists of names from PostgreSQL 18's catalog. Each resource starts with the query that produced it. */
+public final class PostgresNames {
+    private static final Set<String> FUNCTIONS = loadNames("postgres-functions.txt");
+    private static final Set<String> KEYWORDS = loadNames("postgres-keywords.txt");
+
+    private PostgresNames() {}
+
+    /** Returns whether PostgreSQL has a function with {@code name}, so that its absence is a missing feature. */
+    public static boolean isFunction(String name) {
+        return FUNCTIONS.contains(name) || name.startsWith("pg_");
+    }
+
+    /** Returns whether {@code quote_ident} quotes {@code name} because it is a keyword. */
+    static boolean isKeyword(String name) {
+        return KEYWORDS.contains(name);
+    }
+
+    private static Set<String> loadNames(String resourceName) {
+        try (InputStream input = Objects.requireNonNull(PostgresNames.class.getResourceAsStream(resourceName), resourceName)) {
+            return new String(input.readAllBytes(), UTF_8).lines().filter(line -> !line.startsWith("#")).flatMap(line -> Arrays.stream(line.split(" "))).collect(Collectors.toUnmodifiableSet());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

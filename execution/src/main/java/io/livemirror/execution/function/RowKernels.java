@@ -1,0 +1,108 @@
+package io.livemirror.execution.function;
+
+import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.expression.Expression.Call;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
+import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Builds kernels from functions of one row. They skip null rows, whose values are unspecified. */
+public final class RowKernels {
+    private RowKernels() {}
+
+    static Kernel.Factory fromRowFunction(RowFunction function, boolean strict) {
+        return (call, context) -> {
+            Arguments arguments = new Arguments(call, context);
+            return (vectors, rowCount) -> {
+                @Nullable Object[] results = new Object[rowCount];
+                long characterCount = 0;
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    if (arguments.loadRow(vectors, rowIndex) || !strict) {
+                        results[rowIndex] = function.apply(arguments);
+                        characterCount += results[rowIndex] instanceof String text ? text.length() : 0;
+                        Values.checkByteCount(characterCount);
+                    }
+                }
+                return Values.createVector(call.type(), results, rowCount);
+            };
+        };
+    }
+
+    static Kernel fromLongFunction(LongUnaryOperator function) {
+        return (arguments, rowCount) -> mapLongs((LongVector) arguments[0], rowCount, function, 0);
+    }
+
+    static LongVector mapLongs(LongVector input, int rowCount, LongUnaryOperator function, int resultScale) {
+        long[] values = input.values();
+        boolean[] nulls = input.nulls();
+        long[] results = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (nulls == null || !nulls[rowIndex]) {
+                results[rowIndex] = function.applyAsLong(values[rowIndex]);
+            }
+        }
+        return new LongVector(results, nulls, resultScale);
+    }
+
+    static Kernel fromLongOperator(LongBinaryOperator function) {
+        return (arguments, rowCount) -> combineLongs((LongVector) arguments[0], (LongVector) arguments[1], rowCount, function, 0);
+    }
+
+    static LongVector combineLongs(LongVector left, LongVector right, int rowCount, LongBinaryOperator function, int resultScale) {
+        long[] leftValues = left.values();
+        long[] rightValues = right.values();
+        boolean[] nulls = mergeNulls(left, right, rowCount);
+        long[] results = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (nulls == null || !nulls[rowIndex]) {
+                results[rowIndex] = function.applyAsLong(leftValues[rowIndex], rightValues[rowIndex]);
+            }
+        }
+        return new LongVector(results, nulls, resultScale);
+    }
+
+    /** A function of a byte string whose result is a long. */
+    @FunctionalInterface
+    interface SliceToLongFunction {
+        long apply(byte[] data, int start, int length);
+    }
+
+    static Kernel fromSliceFunction(SliceToLongFunction function) {
+        return (arguments, rowCount) -> {
+            BytesVector input = Vectors.toBytes(arguments[0], rowCount);
+            long[] results = new long[rowCount];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (!input.isNull(rowIndex)) {
+                    results[rowIndex] = function.apply(input.data(), input.starts()[rowIndex], input.lengths()[rowIndex]);
+                }
+            }
+            return new LongVector(results, input.nulls());
+        };
+    }
+
+    /** Returns the rows that are null in either vector. The result may be one of their own arrays. */
+    public static boolean @Nullable [] mergeNulls(ColumnVector left, ColumnVector right, int rowCount) {
+        boolean[] leftNulls = left.nulls();
+        boolean[] rightNulls = right.nulls();
+        if (leftNulls == null || rightNulls == null) {
+            return leftNulls == null ? rightNulls : leftNulls;
+        }
+        boolean[] merged = Arrays.copyOf(leftNulls, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            merged[rowIndex] |= rightNulls[rowIndex];
+        }
+        return merged;
+    }
+
+    /** Returns the argument's boxed value if it is a constant other than null. */
+    static @Nullable Object findConstant(Call call, int argumentIndex) {
+        return call.arguments().get(argumentIndex) instanceof Literal literal ? Literals.toObject(literal) : null;
+    }
+}

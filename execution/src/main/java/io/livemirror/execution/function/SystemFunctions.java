@@ -1,0 +1,130 @@
+package io.livemirror.execution.function;
+
+import io.livemirror.core.time.Clock;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DateTimes;
+import io.livemirror.core.type.ObjectIdentifier;
+import io.livemirror.core.type.TimeZones;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.type.Values;
+import io.livemirror.execution.expression.EvaluationContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of the clock, the settings and types, and those that quote values. */
+final class SystemFunctions {
+    private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+    private static final Pattern FORMAT_SPECIFIER = Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-*)(\\d{1,9}|\\*)?(.?))", Pattern.DOTALL);
+
+    private SystemFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        registerClocks(registry);
+        for (String signature : List.of("current_setting(text) text", "current_setting(text, bool) text")) {
+            registry.addSessionFunction(signature, SystemFunctions::readSetting);
+        }
+        registry.addNullableFunction("pg_typeof(any) regtype", row -> new ObjectIdentifier(row.getType(0).getOid(), row.getType(0).removeModifiers().formatName()));
+        registry.addNullableFunction("num_nulls(any...) int4", row -> Arrays.stream(row.getValues()).filter(Objects::isNull).count());
+        registry.addNullableFunction("num_nonnulls(any...) int4", row -> Arrays.stream(row.getValues()).filter(Objects::nonNull).count());
+        registry.addNullableFunction("greatest(any...) anyelement", row -> findExtreme(row, 1));
+        registry.addNullableFunction("least(any...) anyelement", row -> findExtreme(row, -1));
+        registry.addFunction("quote_ident(text) text", row -> quoteIdentifier(row.getString(0)));
+        for (String type : List.of("text", "anyelement")) {
+            registry.addFunction("quote_literal(" + type + ") text", row -> quoteLiteral(TextFunctions.castToText(row, 0)));
+            registry.addNullableFunction("quote_nullable(" + type + ") text", row -> row.findValue(0) == null ? "NULL" : quoteLiteral(TextFunctions.castToText(row, 0)));
+        }
+        registry.addNullableFunction("format(text) text", SystemFunctions::formatText);
+        registry.addNullableFunction("format(text, any...) text", SystemFunctions::formatText);
+    }
+
+    private static void registerClocks(FunctionRegistry registry) {
+        for (String name : List.of("now", "transaction_timestamp", "current_timestamp")) {
+            registry.addSessionFunction(name + "() timestamptz", (context, _) -> context.getTransactionTimestampMicros());
+        }
+        registry.addSessionFunction("statement_timestamp() timestamptz", (context, _) -> context.getStatementTimestampMicros());
+        registry.addSessionFunction("snapshot_timestamp() timestamptz", (context, _) -> context.findSnapshotTimestampMicros());
+        registry.addSessionFunction("localtimestamp() timestamp", (context, _) -> getLocalTimestamp(context));
+        registry.addSessionFunction("current_date() date", (context, _) -> DateTimes.toDate(getLocalTimestamp(context)));
+        registry.addSessionFunction("localtime() time", (context, _) -> DateTimes.toTimeOfDay(getLocalTimestamp(context)));
+        registry.addVolatileFunction("clock_timestamp() timestamptz", _ -> Clock.SYSTEM.getWallMicros());
+        registry.addUnsupported("current_time()");
+    }
+
+    private static long getLocalTimestamp(EvaluationContext context) {
+        return TimeZones.toLocal(context.getTransactionTimestampMicros(), context.getTimeZone());
+    }
+
+    private static @Nullable Object readSetting(EvaluationContext context, @Nullable Object[] arguments) {
+        if (!(arguments[0] instanceof String name) || arguments[arguments.length - 1] == null) {
+            return null;
+        }
+        String value = context.findSetting(name);
+        if (value == null && !(arguments[arguments.length - 1] instanceof Boolean allowsMissing && allowsMissing)) {
+            throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+        }
+        return value;
+    }
+
+    private static @Nullable Object findExtreme(Arguments row, int direction) {
+        Object extreme = null;
+        for (Object value : row.getValues()) {
+            if (value != null && (extreme == null || Integer.signum(ValueOrder.compareObjects(row.getResultType(), value, extreme)) == direction)) {
+                extreme = value;
+            }
+        }
+        return extreme;
+    }
+
+    private static String quoteIdentifier(String name) {
+        return PLAIN_IDENTIFIER.matcher(name).matches() && !PostgresNames.isKeyword(name) ? name : '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    private static String quoteLiteral(String text) {
+        return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+    }
+
+    private static @Nullable String formatText(Arguments row) {
+        if (row.findValue(0) == null) {
+            return null;
+        }
+        StringBuilder result = new StringBuilder();
+        Matcher specifier = FORMAT_SPECIFIER.matcher(row.getString(0));
+        int argumentIndex = 0;
+        while (specifier.find()) {
+            specifier.appendReplacement(result, "");
+            if (specifier.group(4) == null) {
+                result.append('%');
+                continue;
+            }
+            if ("*".equals(specifier.group(3))) {
+                throw LivemirrorException.createUnsupported("a format() width of *");
+            }
+            argumentIndex = specifier.group(1) == null ? argumentIndex + 1 : Integer.parseInt(specifier.group(1));
+            String text = formatArgument(row, argumentIndex, specifier.group(4));
+            long width = specifier.group(3) == null ? 0 : Long.parseLong(specifier.group(3));
+            Values.checkByteCount(result.length() + width + text.length());
+            String padding = " ".repeat((int) Math.max(width - TextFunctions.countCodePoints(text), 0));
+            result.append(specifier.group(2).isEmpty() ? padding + text : text + padding);
+        }
+        return specifier.appendTail(result).toString();
+    }
+
+    private static String formatArgument(Arguments row, int index, String conversion) {
+        if (!conversion.matches("[sIL]") || index < 1 || index >= row.getCount()) {
+            throw new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "format() specifier \"%" + conversion + "\" is unrecognized or has no argument " + index);
+        }
+        if (row.findValue(index) == null) {
+            if (conversion.equals("I")) {
+                throw new LivemirrorException(SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+            }
+            return conversion.equals("L") ? "NULL" : "";
+        }
+        String text = row.formatValue(index);
+        return conversion.equals("s") ? text : conversion.equals("I") ? quoteIdentifier(text) : quoteLiteral(text);
+    }
+}
