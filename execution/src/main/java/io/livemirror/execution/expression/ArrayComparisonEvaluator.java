@@ -34,7 +34,10 @@ final class ArrayComparisonEvaluator implements Evaluator {
         for (int rowIndex = 0; rowIndex < results.length; rowIndex++) {
             if (Values.readNullable(arrayType, arrays, rowIndex) instanceof List<?> elements) {
                 int count = elements.size();
-                ColumnVector[] columns = {Vectors.repeatValue(operands, rowIndex, count), Values.createVector(arrayType.getElementType(), elements.toArray(), count)};
+                ColumnVector[] columns = {
+                    Vectors.repeatValue(operands, rowIndex, count),
+                    Values.createVector(arrayType.getElementType(), elements.toArray(), count)
+                };
                 results[rowIndex] = combineTests((LongVector) predicate.evaluate(new Batch(columns, count)), count);
             }
         }

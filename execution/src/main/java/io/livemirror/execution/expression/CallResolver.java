@@ -39,15 +39,22 @@ final class CallResolver {
         for (int index = 0; index < arguments.size(); index++) {
             ParameterType parameter = parameters.get(index);
             Expression argument = arguments.get(index);
-            coerced.add(parameter == Polymorphic.ANY ? Coercions.resolveUnknown(argument) : Coercions.coerceArgument(argument, parameter.resolveType(elementType)));
+            coerced.add(
+                    parameter == Polymorphic.ANY
+                            ? Coercions.resolveUnknown(argument)
+                            : Coercions.coerceArgument(argument, parameter.resolveType(elementType)));
         }
         return new Call(name, coerced, signature.results().getFirst().resolveType(elementType));
     }
 
     static DataType resolveElementType(List<ParameterType> parameters, List<Expression> arguments) {
-        DataType elementType = Objects.requireNonNull(OverloadResolver.findElementType(parameters, getTypes(arguments)));
-        if (elementType.kind() == TypeKind.UNKNOWN && parameters.stream().anyMatch(parameter -> parameter instanceof Polymorphic && parameter != Polymorphic.ANY)) {
-            throw new LivemirrorException(SqlState.DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+        DataType elementType =
+                Objects.requireNonNull(OverloadResolver.findElementType(parameters, getTypes(arguments)));
+        if (elementType.kind() == TypeKind.UNKNOWN
+                && parameters.stream()
+                        .anyMatch(parameter -> parameter instanceof Polymorphic && parameter != Polymorphic.ANY)) {
+            throw new LivemirrorException(
+                    SqlState.DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
         }
         return elementType;
     }
@@ -74,10 +81,14 @@ final class CallResolver {
         if (overloads.isEmpty() && PostgresNames.isFunction(name)) {
             throw LivemirrorException.createUnsupported("function " + name);
         }
-        List<List<ParameterType>> candidates = overloads.stream().map(overload -> overload.signature().expandParameters(argumentTypes.size())).toList();
-        FunctionDefinition definition = overloads.get(OverloadResolver.selectCandidate(name, argumentTypes, candidates));
+        List<List<ParameterType>> candidates = overloads.stream()
+                .map(overload -> overload.signature().expandParameters(argumentTypes.size()))
+                .toList();
+        FunctionDefinition definition =
+                overloads.get(OverloadResolver.selectCandidate(name, argumentTypes, candidates));
         if (definition.kernelFactory() == null && definition.rowGenerator() == null) {
-            throw LivemirrorException.createUnsupported((OverloadResolver.isOperator(name) ? "operator " : "function ") + OverloadResolver.formatCall(name, argumentTypes));
+            throw LivemirrorException.createUnsupported((OverloadResolver.isOperator(name) ? "operator " : "function ")
+                    + OverloadResolver.formatCall(name, argumentTypes));
         }
         return definition;
     }

@@ -17,8 +17,12 @@ final class CaseEvaluator implements Evaluator {
 
     CaseEvaluator(Case conditional, ExpressionCompiler compiler) {
         type = conditional.type();
-        conditions = conditional.branches().stream().map(branch -> new SubsetEvaluator(branch.condition(), compiler)).toList();
-        results = conditional.branches().stream().map(branch -> new SubsetEvaluator(branch.result(), compiler)).toList();
+        conditions = conditional.branches().stream()
+                .map(branch -> new SubsetEvaluator(branch.condition(), compiler))
+                .toList();
+        results = conditional.branches().stream()
+                .map(branch -> new SubsetEvaluator(branch.result(), compiler))
+                .toList();
         otherwise = new SubsetEvaluator(conditional.otherwise(), compiler);
     }
 
@@ -40,7 +44,8 @@ final class CaseEvaluator implements Evaluator {
                 selectedCount += nulls != null && nulls[index] ? 0 : (int) values[index];
             }
             if (selectedCount > 0) {
-                merger.addPart(results.get(branchIndex).evaluate(batch, selected, selectedCount), selected, selectedCount);
+                merger.addPart(
+                        results.get(branchIndex).evaluate(batch, selected, selectedCount), selected, selectedCount);
             }
             count -= selectedCount;
         }

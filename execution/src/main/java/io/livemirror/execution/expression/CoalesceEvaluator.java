@@ -14,7 +14,9 @@ final class CoalesceEvaluator implements Evaluator {
 
     CoalesceEvaluator(Coalesce coalesce, ExpressionCompiler compiler) {
         type = coalesce.type();
-        operands = coalesce.operands().stream().map(operand -> new SubsetEvaluator(operand, compiler)).toList();
+        operands = coalesce.operands().stream()
+                .map(operand -> new SubsetEvaluator(operand, compiler))
+                .toList();
     }
 
     @Override

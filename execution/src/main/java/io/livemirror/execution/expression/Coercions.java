@@ -17,13 +17,19 @@ import org.jspecify.annotations.Nullable;
 /** PostgreSQL's rules for when one type converts to another, and for the common type of several. */
 public final class Coercions {
     /** Each converts implicitly to the later ones, and by assignment to the earlier ones. */
-    private static final List<TypeKind> NUMBER_KINDS = List.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
+    private static final List<TypeKind> NUMBER_KINDS = List.of(
+            TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
+
     private static final List<TypeKind> DATE_KINDS = List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
-    private static final Set<TypeKind> PREFERRED_KINDS = EnumSet.of(TypeKind.BOOLEAN, TypeKind.TEXT, TypeKind.DOUBLE, TypeKind.OID, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);
+    private static final Set<TypeKind> PREFERRED_KINDS = EnumSet.of(
+            TypeKind.BOOLEAN, TypeKind.TEXT, TypeKind.DOUBLE, TypeKind.OID, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);
 
     /** The weakest context in which a conversion is allowed. */
     private enum Context {
-        IMPLICIT, ASSIGNMENT, EXPLICIT, NEVER
+        IMPLICIT,
+        ASSIGNMENT,
+        EXPLICIT,
+        NEVER
     }
 
     private Coercions() {}
@@ -47,12 +53,17 @@ public final class Coercions {
 
     /** Coerces a function's argument. One that differs from {@code type} only by its modifiers keeps them. */
     public static Expression coerceArgument(Expression expression, DataType type) {
-        return expression.type().kind() == type.kind() && Casts.isIdentity(expression.type(), type) ? expression : coerceImplicitly(expression, type);
+        return expression.type().kind() == type.kind() && Casts.isIdentity(expression.type(), type)
+                ? expression
+                : coerceImplicitly(expression, type);
     }
 
     public static Expression coerceToBoolean(Expression expression, String clause) {
         if (!canCoerceImplicitly(expression.type(), DataType.BOOLEAN)) {
-            throw new LivemirrorException(SqlState.DATATYPE_MISMATCH, "argument of " + clause + " must be type boolean, not type " + expression.type().formatName());
+            throw new LivemirrorException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "argument of " + clause + " must be type boolean, not type "
+                            + expression.type().formatName());
         }
         return coerceImplicitly(expression, DataType.BOOLEAN);
     }
@@ -66,29 +77,44 @@ public final class Coercions {
     public static DataType findCommonType(String clause, List<DataType> types) {
         DataType common = selectCommonType(types);
         for (DataType type : types) {
-            if (type.kind() != TypeKind.UNKNOWN && type.kind().getCategory() != common.kind().getCategory()) {
-                throw new LivemirrorException(SqlState.DATATYPE_MISMATCH, clause + " types " + common.formatName() + " and " + type.removeModifiers().formatName() + " cannot be matched");
+            if (type.kind() != TypeKind.UNKNOWN
+                    && type.kind().getCategory() != common.kind().getCategory()) {
+                throw new LivemirrorException(
+                        SqlState.DATATYPE_MISMATCH,
+                        clause + " types " + common.formatName() + " and "
+                                + type.removeModifiers().formatName() + " cannot be matched");
             }
         }
         for (DataType type : types) {
             if (!canCoerceImplicitly(type, common)) {
-                throw new LivemirrorException(SqlState.CANNOT_COERCE, clause + " could not convert type " + type.removeModifiers().formatName() + " to " + common.formatName());
+                throw new LivemirrorException(
+                        SqlState.CANNOT_COERCE,
+                        clause + " could not convert type "
+                                + type.removeModifiers().formatName() + " to " + common.formatName());
             }
         }
-        return types.stream().distinct().count() == 1 && types.getFirst().kind() != TypeKind.UNKNOWN ? types.getFirst() : common;
+        return types.stream().distinct().count() == 1 && types.getFirst().kind() != TypeKind.UNKNOWN
+                ? types.getFirst()
+                : common;
     }
 
     /** Returns the common type without modifiers, or null if the types have none. */
     static @Nullable DataType findCompatibleType(List<DataType> types) {
         DataType common = selectCommonType(types);
-        boolean isCompatible = types.stream().allMatch(type -> type.kind() == TypeKind.UNKNOWN || (type.kind().getCategory() == common.kind().getCategory() && canCoerceImplicitly(type, common)));
+        boolean isCompatible = types.stream()
+                .allMatch(type -> type.kind() == TypeKind.UNKNOWN
+                        || (type.kind().getCategory() == common.kind().getCategory()
+                                && canCoerceImplicitly(type, common)));
         return isCompatible ? common : null;
     }
 
     private static DataType selectCommonType(List<DataType> types) {
         DataType common = DataType.UNKNOWN;
         for (DataType type : types) {
-            boolean isWider = type.kind().getCategory() == common.kind().getCategory() && !isPreferred(common) && canCoerceImplicitly(common, type) && !canCoerceImplicitly(type, common);
+            boolean isWider = type.kind().getCategory() == common.kind().getCategory()
+                    && !isPreferred(common)
+                    && canCoerceImplicitly(common, type)
+                    && !canCoerceImplicitly(type, common);
             if (common.kind() == TypeKind.UNKNOWN || isWider) {
                 common = type.removeModifiers();
             }
@@ -106,11 +132,17 @@ public final class Coercions {
             return expression;
         }
         if (findContext(source, type).compareTo(context) > 0) {
-            throw new LivemirrorException(context == Context.EXPLICIT ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH, "cannot cast type " + source.removeModifiers().formatName() + " to " + type.removeModifiers().formatName());
+            throw new LivemirrorException(
+                    context == Context.EXPLICIT ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,
+                    "cannot cast type " + source.removeModifiers().formatName() + " to "
+                            + type.removeModifiers().formatName());
         }
-        Expression operand = source.kind() == TypeKind.UNKNOWN ? assignType(expression, type.removeModifiers()) : expression;
+        Expression operand =
+                source.kind() == TypeKind.UNKNOWN ? assignType(expression, type.removeModifiers()) : expression;
         // Only a length distinguishes an explicit cast, and equal casts must be equal expressions.
-        return operand.type().equals(type) ? operand : new Cast(operand, type, context == Context.EXPLICIT && type.precision() != DataType.UNSPECIFIED);
+        return operand.type().equals(type)
+                ? operand
+                : new Cast(operand, type, context == Context.EXPLICIT && type.precision() != DataType.UNSPECIFIED);
     }
 
     /** Parses an untyped literal now, unless its value depends on the session. */
@@ -129,7 +161,8 @@ public final class Coercions {
             return literal;
         }
         Literal value = Literals.parseText(type, text, ZoneOffset.UTC);
-        boolean usesSessionZone = kind == TypeKind.TIMESTAMPTZ && !value.equals(Literals.parseText(type, text, ZoneOffset.ofHours(-1)));
+        boolean usesSessionZone =
+                kind == TypeKind.TIMESTAMPTZ && !value.equals(Literals.parseText(type, text, ZoneOffset.ofHours(-1)));
         return usesSessionZone ? literal : value;
     }
 
@@ -148,18 +181,23 @@ public final class Coercions {
             }
         }
         if (to.isString()) {
-            boolean isImplicit = from == TypeKind.NAME || from == TypeKind.INTERNAL_CHAR ? to == TypeKind.TEXT : from.isString();
+            boolean isImplicit =
+                    (from == TypeKind.NAME || from == TypeKind.INTERNAL_CHAR) ? to == TypeKind.TEXT : from.isString();
             return isImplicit ? Context.IMPLICIT : Context.ASSIGNMENT;
         }
         if (from.isString()) {
-            return to == TypeKind.REGCLASS && (from == TypeKind.TEXT || from == TypeKind.VARCHAR) ? Context.IMPLICIT : to == TypeKind.INTERNAL_CHAR ? Context.ASSIGNMENT : Context.EXPLICIT;
+            return to == TypeKind.REGCLASS && (from == TypeKind.TEXT || from == TypeKind.VARCHAR)
+                    ? Context.IMPLICIT
+                    : to == TypeKind.INTERNAL_CHAR ? Context.ASSIGNMENT : Context.EXPLICIT;
         }
         return findSpecialContext(from, to);
     }
 
     private static Context findSpecialContext(TypeKind from, TypeKind to) {
         boolean isFromOid = from == TypeKind.OID || from.isOidAlias();
-        if (((from.isInteger() || from == TypeKind.OID) && to.isOidAlias()) || ((from.isInteger() || isFromOid) && to == TypeKind.OID) || (from == TypeKind.TIME && to == TypeKind.INTERVAL)) {
+        if (((from.isInteger() || from == TypeKind.OID) && to.isOidAlias())
+                || ((from.isInteger() || isFromOid) && to == TypeKind.OID)
+                || (from == TypeKind.TIME && to == TypeKind.INTERVAL)) {
             return Context.IMPLICIT;
         }
         boolean isAssignment = switch (to) {

@@ -38,13 +38,20 @@ final class ComparisonEvaluator implements Evaluator {
         ColumnVector left = leftEvaluator.evaluate(batch);
         ColumnVector right = rightEvaluator.evaluate(batch);
         boolean[] nulls = RowKernels.mergeNulls(left, right, rowCount);
-        long[] results = leftType.kind() == TypeKind.NUMERIC ? compareNumerics(left, right, nulls, rowCount) : compareKeys(ValueOrder.toKeyVector(leftType, left, rowCount), ValueOrder.toKeyVector(rightType, right, rowCount), nulls, rowCount);
+        long[] results = leftType.kind() == TypeKind.NUMERIC
+                ? compareNumerics(left, right, nulls, rowCount)
+                : compareKeys(
+                        ValueOrder.toKeyVector(leftType, left, rowCount),
+                        ValueOrder.toKeyVector(rightType, right, rowCount),
+                        nulls,
+                        rowCount);
         if (nulls == null || (operator != ComparisonOperator.DISTINCT && operator != ComparisonOperator.NOT_DISTINCT)) {
             return new LongVector(results, nulls);
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls[rowIndex]) {
-                results[rowIndex] = operator.acceptsOrder(left.isNull(rowIndex) == right.isNull(rowIndex) ? 0 : 1) ? 1 : 0;
+                results[rowIndex] =
+                        operator.acceptsOrder(left.isNull(rowIndex) == right.isNull(rowIndex) ? 0 : 1) ? 1 : 0;
             }
         }
         return new LongVector(results, null);
@@ -62,7 +69,10 @@ final class ComparisonEvaluator implements Evaluator {
         long[] results = new long[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
-                results[rowIndex] = operator.acceptsOrder(Numeric.read(left, rowIndex).compareTo(Numeric.read(right, rowIndex))) ? 1 : 0;
+                results[rowIndex] =
+                        operator.acceptsOrder(Numeric.read(left, rowIndex).compareTo(Numeric.read(right, rowIndex)))
+                                ? 1
+                                : 0;
             }
         }
         return results;
@@ -99,14 +109,17 @@ final class ComparisonEvaluator implements Evaluator {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long minuend = first[rowIndex];
             long difference = minuend - second[rowIndex];
-            results[rowIndex] = ((difference ^ ((minuend ^ second[rowIndex]) & (difference ^ minuend))) >>> 63) ^ negation;
+            results[rowIndex] =
+                    ((difference ^ ((minuend ^ second[rowIndex]) & (difference ^ minuend))) >>> 63) ^ negation;
         }
         return results;
     }
 
     private long[] compareBytes(BytesVector left, BytesVector right, boolean @Nullable [] nulls, int rowCount) {
         boolean testsEquality = operator.acceptsOrder(-1) == operator.acceptsOrder(1);
-        long[] resultByOrder = IntStream.of(-1, 0, 1).mapToLong(order -> operator.acceptsOrder(order) ? 1 : 0).toArray();
+        long[] resultByOrder = IntStream.of(-1, 0, 1)
+                .mapToLong(order -> operator.acceptsOrder(order) ? 1 : 0)
+                .toArray();
         long[] results = new long[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
@@ -114,7 +127,15 @@ final class ComparisonEvaluator implements Evaluator {
                 int leftLength = left.lengths()[rowIndex];
                 int rightStart = right.starts()[rowIndex];
                 int rightLength = right.lengths()[rowIndex];
-                int order = testsEquality && leftLength != rightLength ? 1 : Arrays.compareUnsigned(left.data(), leftStart, leftStart + leftLength, right.data(), rightStart, rightStart + rightLength);
+                int order = testsEquality && leftLength != rightLength
+                        ? 1
+                        : Arrays.compareUnsigned(
+                                left.data(),
+                                leftStart,
+                                leftStart + leftLength,
+                                right.data(),
+                                rightStart,
+                                rightStart + rightLength);
                 results[rowIndex] = resultByOrder[Integer.signum(order) + 1];
             }
         }

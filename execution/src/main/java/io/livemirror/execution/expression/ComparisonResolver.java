@@ -12,10 +12,26 @@ import java.util.List;
 final class ComparisonResolver {
     /** The members of a family compare with each other directly, as the last of the two would. */
     private static final List<List<String>> FAMILIES = List.of(
-            List.of("int2", "int4", "int8"), List.of("float4", "float8"), List.of("date", "timestamp", "timestamptz"), List.of("name", "text"), List.of("numeric"), List.of("bpchar"),
-            List.of("\"char\""), List.of("bool"), List.of("time"), List.of("interval"), List.of("uuid"), List.of("bytea"), List.of("jsonb"), List.of("oid"), List.of("anyarray"));
+            List.of("int2", "int4", "int8"),
+            List.of("float4", "float8"),
+            List.of("date", "timestamp", "timestamptz"),
+            List.of("name", "text"),
+            List.of("numeric"),
+            List.of("bpchar"),
+            List.of("\"char\""),
+            List.of("bool"),
+            List.of("time"),
+            List.of("interval"),
+            List.of("uuid"),
+            List.of("bytea"),
+            List.of("jsonb"),
+            List.of("oid"),
+            List.of("anyarray"));
+
     private static final List<List<ParameterType>> CANDIDATES = FAMILIES.stream()
-            .flatMap(family -> family.stream().flatMap(left -> family.stream().map(right -> List.of(ParameterType.parse(left), ParameterType.parse(right)))))
+            .flatMap(family -> family.stream()
+                    .flatMap(left -> family.stream()
+                            .map(right -> List.of(ParameterType.parse(left), ParameterType.parse(right)))))
             .toList();
 
     private ComparisonResolver() {}
@@ -32,13 +48,21 @@ final class ComparisonResolver {
             Expression rightOperand = removePadding(right);
             return leftOperand.type().kind() == rightOperand.type().kind()
                     ? new Comparison(operator, leftOperand, rightOperand)
-                    : new Comparison(operator, Coercions.coerceImplicitly(leftOperand, DataType.TEXT), Coercions.coerceImplicitly(rightOperand, DataType.TEXT));
+                    : new Comparison(
+                            operator,
+                            Coercions.coerceImplicitly(leftOperand, DataType.TEXT),
+                            Coercions.coerceImplicitly(rightOperand, DataType.TEXT));
         }
         Expression leftOperand = coerceOperand(left, leftType);
         Expression rightOperand = coerceOperand(right, rightType);
-        if (!leftType.equals(rightType) && !leftType.kind().isInteger() && !leftType.kind().isString()) {
+        if (!leftType.equals(rightType)
+                && !leftType.kind().isInteger()
+                && !leftType.kind().isString()) {
             DataType common = Coercions.canCoerceImplicitly(leftType, rightType) ? rightType : leftType;
-            return new Comparison(operator, Coercions.coerceArgument(leftOperand, common), Coercions.coerceArgument(rightOperand, common));
+            return new Comparison(
+                    operator,
+                    Coercions.coerceArgument(leftOperand, common),
+                    Coercions.coerceArgument(rightOperand, common));
         }
         return new Comparison(operator, leftOperand, rightOperand);
     }
@@ -54,7 +78,9 @@ final class ComparisonResolver {
     }
 
     private static Expression coerceOperand(Expression operand, DataType type) {
-        return operand.type().kind() == TypeKind.VARCHAR && type.kind() == TypeKind.TEXT ? operand : Coercions.coerceArgument(operand, type);
+        return operand.type().kind() == TypeKind.VARCHAR && type.kind() == TypeKind.TEXT
+                ? operand
+                : Coercions.coerceArgument(operand, type);
     }
 
     /** Returns the operand without trailing spaces: as character(n) if it is one or is a constant, else as text. */
@@ -64,7 +90,8 @@ final class ComparisonResolver {
         }
         Expression padded = Coercions.coerceImplicitly(operand, DataType.of(TypeKind.CHAR));
         if (padded instanceof Literal literal && Literals.toObject(literal) instanceof String text) {
-            return Literals.fromObject(new DataType(TypeKind.CHAR, Math.max(text.length(), 1), 0), TypeModifiers.removePadding(text));
+            return Literals.fromObject(
+                    new DataType(TypeKind.CHAR, Math.max(text.length(), 1), 0), TypeModifiers.removePadding(text));
         }
         return Coercions.coerceImplicitly(padded, DataType.TEXT);
     }

@@ -50,7 +50,10 @@ public final class ConstantFolder {
     private Expression foldNode(Expression expression) {
         return switch (expression) {
             case Literal _, ColumnReference _, OuterReference _ -> expression;
-            case Parameter parameter -> context == null ? parameter : foldNode(Coercions.castExplicitly(context.getParameter(parameter.index()), parameter.type()));
+            case Parameter parameter ->
+                context == null
+                        ? parameter
+                        : foldNode(Coercions.castExplicitly(context.getParameter(parameter.index()), parameter.type()));
             case And and -> foldLogical(and.operands(), Literal.FALSE, And::new);
             case Or or -> foldLogical(or.operands(), Literal.TRUE, Or::new);
             case Case conditional -> foldCase(conditional);
@@ -65,15 +68,24 @@ public final class ConstantFolder {
             return node;
         }
         List<Expression> children = Expressions.getChildren(node);
-        if (isStrict(node) && children.stream().anyMatch(child -> child instanceof Literal literal && literal.isNull())) {
+        if (isStrict(node)
+                && children.stream().anyMatch(child -> child instanceof Literal literal && literal.isNull())) {
             return Literal.ofNull(node.type());
         }
-        if (children.stream().allMatch(Literal.class::isInstance) && (context == null ? ExpressionProperties.isImmutableNode(node) : !ExpressionProperties.isVolatile(node))) {
-            return Literals.fromVector(node.type(), ExpressionCompiler.compile(node, context == null ? EvaluationContext.UTC : context).evaluate(SINGLE_ROW), 0);
+        if (children.stream().allMatch(Literal.class::isInstance)
+                && (context == null
+                        ? ExpressionProperties.isImmutableNode(node)
+                        : !ExpressionProperties.isVolatile(node))) {
+            return Literals.fromVector(
+                    node.type(),
+                    ExpressionCompiler.compile(node, context == null ? EvaluationContext.UTC : context)
+                            .evaluate(SINGLE_ROW),
+                    0);
         }
         return switch (node) {
             case Not(Not(Expression operand)) -> operand;
-            case Not(Comparison(ComparisonOperator operator, Expression left, Expression right)) -> new Comparison(operator.negateResult(), left, right);
+            case Not(Comparison(ComparisonOperator operator, Expression left, Expression right)) ->
+                new Comparison(operator.negateResult(), left, right);
             case Comparison comparison -> removeDateCast(comparison);
             case ArrayComparison comparison -> expandArrayComparison(comparison);
             default -> node;
@@ -83,32 +95,46 @@ public final class ConstantFolder {
     private static boolean isStrict(Expression node) {
         return switch (node) {
             case Call call -> CallResolver.findDefinition(call).strict();
-            case Comparison comparison -> comparison.operator() != ComparisonOperator.DISTINCT && comparison.operator() != ComparisonOperator.NOT_DISTINCT;
+            case Comparison comparison ->
+                comparison.operator() != ComparisonOperator.DISTINCT
+                        && comparison.operator() != ComparisonOperator.NOT_DISTINCT;
             default -> node instanceof Cast;
         };
     }
 
     /** Compares a date with a date instead of with the midnight that starts it, so that a scan can filter on it. */
     private Expression removeDateCast(Comparison comparison) {
-        if (comparison.left() instanceof Literal && comparison.right() instanceof Cast) {
-            return removeDateCast(new Comparison(comparison.operator().swapOperands(), comparison.right(), comparison.left()));
+        if (comparison.left() instanceof Literal bound && comparison.right() instanceof Cast cast) {
+            return removeDateCast(new Comparison(comparison.operator().swapOperands(), cast, bound));
         }
-        if (comparison.left() instanceof Cast cast && cast.operand().type().kind() == TypeKind.DATE && cast.type().kind() == TypeKind.TIMESTAMP
-                && comparison.right() instanceof Literal bound && !bound.isNull() && DateTimes.toTimeOfDay(bound.longValue()) == 0) {
-            return new Comparison(comparison.operator(), cast.operand(), Literal.ofLong(DataType.DATE, DateTimes.toDate(bound.longValue())));
+        if (comparison.left() instanceof Cast cast
+                && cast.operand().type().kind() == TypeKind.DATE
+                && cast.type().kind() == TypeKind.TIMESTAMP
+                && comparison.right() instanceof Literal bound
+                && !bound.isNull()
+                && DateTimes.toTimeOfDay(bound.longValue()) == 0) {
+            return new Comparison(
+                    comparison.operator(),
+                    cast.operand(),
+                    Literal.ofLong(DataType.DATE, DateTimes.toDate(bound.longValue())));
         }
         return comparison;
     }
 
     /** Turns {@code = ANY} and {@code <> ALL} of a constant array into a list, which is searched as a set. */
     private Expression expandArrayComparison(ArrayComparison comparison) {
-        if (!(comparison.array() instanceof Literal array && Literals.toObject(array) instanceof List<?> elements && !elements.isEmpty()
-                && comparison.predicate() instanceof Comparison predicate && predicate.operator() == (comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL))) {
+        if (!(comparison.array() instanceof Literal array
+                && Literals.toObject(array) instanceof List<?> elements
+                && !elements.isEmpty()
+                && comparison.predicate() instanceof Comparison predicate
+                && predicate.operator()
+                        == (comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL))) {
             return comparison;
         }
         List<Expression> values = new ArrayList<>();
         for (Object element : elements) {
-            values.add(foldNode(replaceColumn(predicate.right(), Literals.fromObject(array.type().getElementType(), element))));
+            values.add(foldNode(replaceColumn(
+                    predicate.right(), Literals.fromObject(array.type().getElementType(), element))));
         }
         Expression inList = new InList(replaceColumn(predicate.left(), comparison.operand()), values);
         return comparison.all() ? new Not(inList) : inList;
@@ -118,7 +144,8 @@ public final class ConstantFolder {
         return Expressions.rewriteBottomUp(expression, node -> node instanceof ColumnReference ? replacement : node);
     }
 
-    private Expression foldLogical(List<Expression> operands, Literal decidingValue, Function<List<Expression>, Expression> constructor) {
+    private Expression foldLogical(
+            List<Expression> operands, Literal decidingValue, Function<List<Expression>, Expression> constructor) {
         Literal neutralValue = Literal.ofBoolean(decidingValue.longValue() == 0);
         List<Expression> remaining = new ArrayList<>();
         for (Expression operand : operands) {
@@ -130,7 +157,9 @@ public final class ConstantFolder {
                 remaining.add(folded);
             }
         }
-        return remaining.isEmpty() ? neutralValue : remaining.size() == 1 ? remaining.getFirst() : constructor.apply(remaining);
+        return remaining.isEmpty()
+                ? neutralValue
+                : remaining.size() == 1 ? remaining.getFirst() : constructor.apply(remaining);
     }
 
     private Expression foldCase(Case conditional) {
@@ -160,6 +189,8 @@ public final class ConstantFolder {
                 }
             }
         }
-        return operands.isEmpty() ? Literal.ofNull(coalesce.type()) : operands.size() == 1 ? operands.getFirst() : new Coalesce(operands, coalesce.type());
+        return operands.isEmpty()
+                ? Literal.ofNull(coalesce.type())
+                : operands.size() == 1 ? operands.getFirst() : new Coalesce(operands, coalesce.type());
     }
 }

@@ -27,6 +27,7 @@ final class DictionaryEvaluator implements Evaluator {
     private final ColumnReference column;
     /** Reads the column at index 0. */
     private final Evaluator evaluator;
+
     private final DataType resultType;
     private @Nullable BytesVector dictionary;
     private int dictionarySize;
@@ -43,7 +44,10 @@ final class DictionaryEvaluator implements Evaluator {
 
     /** Returns the string column that alone decides the value of a computed {@code expression}, or null. */
     static @Nullable ColumnReference findOnlyInput(Expression expression) {
-        if (expression instanceof ColumnReference || expression instanceof IsNull(ColumnReference _) || (expression instanceof Cast(ColumnReference operand, DataType type, boolean _) && Casts.isIdentity(operand.type(), type))) {
+        if (expression instanceof ColumnReference
+                || expression instanceof IsNull(ColumnReference _)
+                || (expression instanceof Cast(ColumnReference operand, DataType type, boolean _)
+                        && Casts.isIdentity(operand.type(), type))) {
             return null;
         }
         Set<Expression> inputs = new HashSet<>();
@@ -53,9 +57,13 @@ final class DictionaryEvaluator implements Evaluator {
                 inputs.add(node);
                 return inputs.size() > 1 || node.type().getPhysicalType() == PhysicalType.LONG;
             }
-            return node instanceof Parameter || node instanceof OuterReference || ExpressionProperties.hasVolatility(node, FunctionDefinition.Volatility.VOLATILE);
+            return node instanceof Parameter
+                    || node instanceof OuterReference
+                    || ExpressionProperties.hasVolatility(node, FunctionDefinition.Volatility.VOLATILE);
         });
-        return hasOtherInput || inputs.isEmpty() ? null : (ColumnReference) inputs.iterator().next();
+        return hasOtherInput || inputs.isEmpty()
+                ? null
+                : (ColumnReference) inputs.iterator().next();
     }
 
     @Override
@@ -105,18 +113,27 @@ final class DictionaryEvaluator implements Evaluator {
         int[] lengths = Arrays.copyOf(entries.lengths(), count);
         starts[dictionarySize] = 0;
         lengths[dictionarySize] = 0;
-        ColumnVector results = evaluator.evaluate(new Batch(new ColumnVector[] {new BytesVector(entries.data(), starts, lengths, nulls)}, count));
+        ColumnVector results = evaluator.evaluate(
+                new Batch(new ColumnVector[] {new BytesVector(entries.data(), starts, lengths, nulls)}, count));
         if (results instanceof BytesVector bytes && resultType.kind() != TypeKind.NUMERIC) {
             // Selecting from these results keeps the output dictionary-encoded.
-            return new DictionaryVector(Vectors.createRange(0, count), bytes.nulls(), replaceNullEntries(bytes, count), count);
+            return new DictionaryVector(
+                    Vectors.createRange(0, count), bytes.nulls(), replaceNullEntries(bytes, count), count);
         }
         return results;
     }
 
     /** A dictionary has no nulls, and a consumer may decode every entry, so null entries repeat a valid value. */
     private static BytesVector replaceNullEntries(BytesVector values, int count) {
-        int validIndex = IntStream.range(0, count).filter(index -> !values.isNull(index)).findFirst().orElse(0);
-        BytesVector entries = values.select(IntStream.range(0, count).map(index -> values.isNull(index) ? validIndex : index).toArray(), count);
+        int validIndex = IntStream.range(0, count)
+                .filter(index -> !values.isNull(index))
+                .findFirst()
+                .orElse(0);
+        BytesVector entries = values.select(
+                IntStream.range(0, count)
+                        .map(index -> values.isNull(index) ? validIndex : index)
+                        .toArray(),
+                count);
         return new BytesVector(entries.data(), entries.starts(), entries.lengths(), null);
     }
 }

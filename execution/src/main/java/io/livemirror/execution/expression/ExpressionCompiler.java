@@ -45,7 +45,10 @@ public final class ExpressionCompiler {
     Evaluator compileNode(Expression expression) {
         ColumnReference column = usesDictionaries ? DictionaryEvaluator.findOnlyInput(expression) : null;
         if (column != null) {
-            return new DictionaryEvaluator(column, new ExpressionCompiler(context, false).compileNode(Expressions.remapColumns(expression, _ -> 0)), expression.type());
+            return new DictionaryEvaluator(
+                    column,
+                    new ExpressionCompiler(context, false).compileNode(Expressions.remapColumns(expression, _ -> 0)),
+                    expression.type());
         }
         return switch (expression) {
             case ColumnReference reference -> batch -> batch.columns()[reference.index()];
@@ -76,14 +79,25 @@ public final class ExpressionCompiler {
 
     private Evaluator compileCast(Cast cast) {
         Kernel kernel = Casts.createKernel(cast.operand().type(), cast.type(), cast.explicit(), context);
-        if (cast.type().kind().isInteger() && cast.operand() instanceof Call product && product.name().equals("*") && product.type().kind() == TypeKind.NUMERIC
-                && product.arguments().getLast() instanceof Literal literal && Literals.toObject(literal) instanceof Numeric factor && factor.getSign() > 0 && factor.isFinite()) {
+        if (cast.type().kind().isInteger()
+                && cast.operand() instanceof Call product
+                && product.name().equals("*")
+                && product.type().kind() == TypeKind.NUMERIC
+                && product.arguments().getLast() instanceof Literal literal
+                && Literals.toObject(literal) instanceof Numeric factor
+                && factor.getSign() > 0
+                && factor.isFinite()) {
             BigDecimal power = factor.toBigDecimal().stripTrailingZeros();
             if (power.unscaledValue().equals(BigInteger.ONE) && power.scale() <= 0) {
-                // Moving the decimal point cannot overflow, as (extract(epoch FROM t) * 1000000)::bigint otherwise would.
-                Kernel multiply = Objects.requireNonNull(CallResolver.findDefinition(product).kernelFactory()).createKernel(product, context);
+                // Moving the decimal point cannot overflow, as (extract(epoch FROM t) * 1000000)::bigint otherwise
+                // would.
+                Kernel multiply = Objects.requireNonNull(
+                                CallResolver.findDefinition(product).kernelFactory())
+                        .createKernel(product, context);
                 return compileKernel(product.arguments(), (arguments, rowCount) -> {
-                    ColumnVector scaled = arguments[0] instanceof LongVector input && input.scale() + power.scale() >= 0 ? new LongVector(input.values(), input.nulls(), input.scale() + power.scale()) : multiply.apply(arguments, rowCount);
+                    ColumnVector scaled = arguments[0] instanceof LongVector input && input.scale() + power.scale() >= 0
+                            ? new LongVector(input.values(), input.nulls(), input.scale() + power.scale())
+                            : multiply.apply(arguments, rowCount);
                     return kernel.apply(new ColumnVector[] {scaled}, rowCount);
                 });
             }

@@ -38,19 +38,35 @@ public final class ExpressionFormatter {
             case ColumnReference column -> columnNames.apply(column.index());
             case Parameter parameter -> "$" + (parameter.index() + 1);
             case OuterReference reference -> "outer_" + reference.id();
-            case Call call when !OverloadResolver.isOperator(call.name()) -> call.name() + formatList(call.arguments(), ", ");
-            case Call call when call.arguments().size() == 1 -> "(" + call.name() + " " + formatNode(call.arguments().getFirst()) + ")";
+            case Call call
+            when !OverloadResolver.isOperator(call.name()) -> call.name() + formatList(call.arguments(), ", ");
+            case Call call
+            when call.arguments().size() == 1 ->
+                "(" + call.name() + " " + formatNode(call.arguments().getFirst()) + ")";
             case Call call -> formatList(call.arguments(), " " + call.name() + " ");
-            case Comparison comparison -> formatList(List.of(comparison.left(), comparison.right()), " " + comparison.operator().getSymbol() + " ");
+            case Comparison comparison ->
+                formatList(
+                        List.of(comparison.left(), comparison.right()),
+                        " " + comparison.operator().getSymbol() + " ");
             case Cast cast -> formatNode(cast.operand()) + "::" + cast.type().formatName();
             case And and -> formatList(and.operands(), " AND ");
             case Or or -> formatList(or.operands(), " OR ");
             case Not not -> "(NOT " + formatNode(not.operand()) + ")";
             case IsNull isNull -> "(" + formatNode(isNull.operand()) + " IS NULL)";
-            case Case conditional -> conditional.branches().stream().map(branch -> " WHEN " + formatNode(branch.condition()) + " THEN " + formatNode(branch.result())).collect(Collectors.joining("", "CASE", " ELSE " + formatNode(conditional.otherwise()) + " END"));
+            case Case conditional ->
+                conditional.branches().stream()
+                        .map(branch ->
+                                " WHEN " + formatNode(branch.condition()) + " THEN " + formatNode(branch.result()))
+                        .collect(Collectors.joining(
+                                "", "CASE", " ELSE " + formatNode(conditional.otherwise()) + " END"));
             case Coalesce coalesce -> "COALESCE" + formatList(coalesce.operands(), ", ");
             case InList inList -> "(" + formatNode(inList.operand()) + " IN " + formatList(inList.values(), ", ") + ")";
-            case ArrayComparison comparison -> format(comparison.predicate(), index -> index == 0 ? formatNode(comparison.operand()) : (comparison.all() ? "ALL (" : "ANY (") + formatNode(comparison.array()) + ")");
+            case ArrayComparison comparison ->
+                format(
+                        comparison.predicate(),
+                        index -> index == 0
+                                ? formatNode(comparison.operand())
+                                : (comparison.all() ? "ALL (" : "ANY (") + formatNode(comparison.array()) + ")");
         };
     }
 

@@ -27,23 +27,32 @@ public final class ExpressionProperties {
 
     /** Returns whether the expression still reads the session after constant folding, and so must run on its node. */
     public static boolean requiresSession(Expression expression) {
-        return Expressions.containsNode(expression, node -> readsSession(node) && Expressions.containsNode(node, ExpressionProperties::variesByRow));
+        return Expressions.containsNode(
+                expression,
+                node -> readsSession(node) && Expressions.containsNode(node, ExpressionProperties::variesByRow));
     }
 
     private static boolean variesByRow(Expression node) {
-        return node instanceof ColumnReference || node instanceof OuterReference || hasVolatility(node, Volatility.VOLATILE);
+        return node instanceof ColumnReference
+                || node instanceof OuterReference
+                || hasVolatility(node, Volatility.VOLATILE);
     }
 
     /** Returns whether {@code node} itself, whatever its children do, depends only on their values. */
     static boolean isImmutableNode(Expression node) {
-        if (node instanceof Parameter || node instanceof OuterReference || readsSession(node) || hasVolatility(node, Volatility.VOLATILE)) {
+        if (node instanceof Parameter
+                || node instanceof OuterReference
+                || readsSession(node)
+                || hasVolatility(node, Volatility.VOLATILE)) {
             return false;
         }
         if (node instanceof ArrayComparison comparison) {
             return isImmutable(comparison.predicate());
         }
         boolean mayUseZone = node instanceof Call || node instanceof Cast;
-        return !mayUseZone || !(hasTimeZone(node) || Expressions.getChildren(node).stream().anyMatch(ExpressionProperties::hasTimeZone));
+        return !mayUseZone
+                || !(hasTimeZone(node)
+                        || Expressions.getChildren(node).stream().anyMatch(ExpressionProperties::hasTimeZone));
     }
 
     private static boolean hasTimeZone(Expression node) {
@@ -52,8 +61,12 @@ public final class ExpressionProperties {
 
     private static boolean readsSession(Expression node) {
         if (node instanceof Cast cast) {
-            TypeKind kind = Objects.requireNonNullElse(cast.type().elementKind(), cast.type().kind());
-            boolean isRelativeTime = kind.getCategory() == 'D' && cast.operand() instanceof Literal literal && Literals.toObject(literal) instanceof String text && Casts.isRelativeTime(text);
+            TypeKind kind = Objects.requireNonNullElse(
+                    cast.type().elementKind(), cast.type().kind());
+            boolean isRelativeTime = kind.getCategory() == 'D'
+                    && cast.operand() instanceof Literal literal
+                    && Literals.toObject(literal) instanceof String text
+                    && Casts.isRelativeTime(text);
             return isRelativeTime || (kind.isOidAlias() && kind != TypeKind.REGTYPE);
         }
         return hasVolatility(node, Volatility.SESSION);

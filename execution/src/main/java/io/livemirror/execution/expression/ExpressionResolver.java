@@ -36,7 +36,19 @@ import org.jspecify.annotations.Nullable;
 /** Builds typed expressions for the binder, with PostgreSQL's overloads, result types and error codes. */
 public final class ExpressionResolver {
     /** The types whose name, called as a function of one argument, is a cast. */
-    private static final Set<String> CAST_FUNCTIONS = Set.of("bool", "int2", "int4", "int8", "float4", "float8", "text", "name", "oid", "date", "timestamptz", "regclass");
+    private static final Set<String> CAST_FUNCTIONS = Set.of(
+            "bool",
+            "int2",
+            "int4",
+            "int8",
+            "float4",
+            "float8",
+            "text",
+            "name",
+            "oid",
+            "date",
+            "timestamptz",
+            "regclass");
 
     private ExpressionResolver() {}
 
@@ -46,7 +58,8 @@ public final class ExpressionResolver {
         if (integer == null || integer.bitLength() >= Long.SIZE) {
             return Literals.fromObject(DataType.NUMERIC, NumberText.parseNumeric(text));
         }
-        return Literal.ofLong(integer.bitLength() < Integer.SIZE ? DataType.INTEGER : DataType.BIGINT, integer.longValue());
+        return Literal.ofLong(
+                integer.bitLength() < Integer.SIZE ? DataType.INTEGER : DataType.BIGINT, integer.longValue());
     }
 
     /** Returns {@code INTERVAL 'text' firstField TO lastField}. For a single field, both names are the same. */
@@ -58,7 +71,9 @@ public final class ExpressionResolver {
 
     public static Expression resolveOperator(String operator, Expression left, Expression right) {
         ComparisonOperator comparison = ComparisonOperator.findBySymbol(operator);
-        return comparison != null ? resolveComparison(comparison, left, right) : CallResolver.resolveCall(operator, List.of(left, right));
+        return comparison != null
+                ? resolveComparison(comparison, left, right)
+                : CallResolver.resolveCall(operator, List.of(left, right));
     }
 
     public static Expression resolvePrefixOperator(String operator, Expression operand) {
@@ -79,7 +94,9 @@ public final class ExpressionResolver {
         if (name.equals("coalesce") || name.equals("greatest") || name.equals("least")) {
             DataType type = Coercions.findCommonType(name.toUpperCase(Locale.ROOT), CallResolver.getTypes(arguments));
             List<Expression> operands = coerceAll(arguments, type);
-            return name.equals("coalesce") ? new Coalesce(operands, type) : new Call(name, operands, checkComparable(type));
+            return name.equals("coalesce")
+                    ? new Coalesce(operands, type)
+                    : new Call(name, operands, checkComparable(type));
         }
         if (name.equals("nullif") && arguments.size() == 2) {
             return resolveNullIf(arguments.getFirst(), arguments.getLast());
@@ -91,7 +108,13 @@ public final class ExpressionResolver {
             }
             if (name.equals("age")) {
                 Expression today = CallResolver.resolveCall("current_date", List.of());
-                return CallResolver.resolveCall(name, List.of(argument.type().kind() == TypeKind.TIMESTAMP ? Coercions.coerceImplicitly(today, DataType.TIMESTAMP) : today, argument));
+                return CallResolver.resolveCall(
+                        name,
+                        List.of(
+                                argument.type().kind() == TypeKind.TIMESTAMP
+                                        ? Coercions.coerceImplicitly(today, DataType.TIMESTAMP)
+                                        : today,
+                                argument));
             }
             if (name.equals("pg_typeof") && argument instanceof Literal) {
                 return new Call(name, arguments, DataType.of(TypeKind.REGTYPE));
@@ -108,7 +131,8 @@ public final class ExpressionResolver {
         Expression result = Coercions.coerceArgument(value, ComparisonResolver.resolveLeftType(value, other));
         Expression isEqual = ComparisonResolver.resolveComparison(ComparisonOperator.EQUAL, value, other);
         DataType type = value.type().removeModifiers().equals(result.type()) ? value.type() : result.type();
-        return new Case(List.of(new When(isEqual, Literal.ofNull(type))), type.equals(value.type()) ? value : result, type);
+        return new Case(
+                List.of(new When(isEqual, Literal.ofNull(type))), type.equals(value.type()) ? value : result, type);
     }
 
     public static boolean isSetReturning(String name) {
@@ -118,52 +142,91 @@ public final class ExpressionResolver {
     /** Returns {@code type}, or fails if its values have no order. */
     public static DataType checkComparable(DataType type) {
         if (!ValueOrder.isComparable(type)) {
-            throw new LivemirrorException(SqlState.UNDEFINED_FUNCTION, "could not identify a comparison function for type " + type.formatName());
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "could not identify a comparison function for type " + type.formatName());
         }
         return type;
     }
 
     public static Expression resolveCase(List<When> branches, @Nullable Expression otherwise) {
         Expression defaultResult = otherwise == null ? Literal.ofNull(DataType.UNKNOWN) : otherwise;
-        List<Expression> conditions = branches.stream().map(branch -> Coercions.coerceToBoolean(branch.condition(), "CASE/WHEN")).toList();
+        List<Expression> conditions = branches.stream()
+                .map(branch -> Coercions.coerceToBoolean(branch.condition(), "CASE/WHEN"))
+                .toList();
         // PostgreSQL considers the ELSE result first.
-        DataType type = Coercions.findCommonType("CASE", Stream.concat(Stream.of(defaultResult), branches.stream().map(When::result)).map(Expression::type).toList());
-        List<When> coerced = IntStream.range(0, branches.size()).mapToObj(index -> new When(conditions.get(index), Coercions.coerceImplicitly(branches.get(index).result(), type))).toList();
+        DataType type = Coercions.findCommonType(
+                "CASE",
+                Stream.concat(Stream.of(defaultResult), branches.stream().map(When::result))
+                        .map(Expression::type)
+                        .toList());
+        List<When> coerced = IntStream.range(0, branches.size())
+                .mapToObj(index -> new When(
+                        conditions.get(index),
+                        Coercions.coerceImplicitly(branches.get(index).result(), type)))
+                .toList();
         return new Case(coerced, Coercions.coerceImplicitly(defaultResult, type), type);
     }
 
     /** Two or more values without columns are first coerced to a type in common with the operand, if there is one. */
     public static Expression resolveInList(Expression operand, List<Expression> values) {
-        List<Expression> constants = values.stream().filter(value -> Expressions.findColumns(value).isEmpty()).toList();
-        DataType common = constants.size() < 2 ? null : Coercions.findCompatibleType(Stream.concat(Stream.of(operand), constants.stream()).map(Expression::type).toList());
+        List<Expression> constants = values.stream()
+                .filter(value -> Expressions.findColumns(value).isEmpty())
+                .toList();
+        DataType common = constants.size() < 2
+                ? null
+                : Coercions.findCompatibleType(Stream.concat(Stream.of(operand), constants.stream())
+                        .map(Expression::type)
+                        .toList());
         Map<Expression, List<Expression>> valuesByOperand = new LinkedHashMap<>();
         for (Expression value : values) {
-            Expression coerced = common != null && Expressions.findColumns(value).isEmpty() ? Coercions.coerceImplicitly(value, common) : value;
+            Expression coerced =
+                    common != null && Expressions.findColumns(value).isEmpty()
+                            ? Coercions.coerceImplicitly(value, common)
+                            : value;
             Comparison comparison = ComparisonResolver.resolveComparison(ComparisonOperator.EQUAL, operand, coerced);
-            valuesByOperand.computeIfAbsent(comparison.left(), _ -> new ArrayList<>()).add(comparison.right());
+            valuesByOperand
+                    .computeIfAbsent(comparison.left(), _ -> new ArrayList<>())
+                    .add(comparison.right());
         }
         List<Expression> alternatives = new ArrayList<>();
-        valuesByOperand.forEach((left, group) -> alternatives.add(group.size() == 1 ? new Comparison(ComparisonOperator.EQUAL, left, group.getFirst()) : new InList(left, group)));
+        valuesByOperand.forEach((left, group) -> alternatives.add(
+                group.size() == 1
+                        ? new Comparison(ComparisonOperator.EQUAL, left, group.getFirst())
+                        : new InList(left, group)));
         return alternatives.size() == 1 ? alternatives.getFirst() : new Or(alternatives);
     }
 
-    public static Expression resolveArrayComparison(String operator, Expression operand, Expression array, boolean all) {
+    public static Expression resolveArrayComparison(
+            String operator, Expression operand, Expression array, boolean all) {
         Expression typedArray = array;
         if (array.type().kind() == TypeKind.UNKNOWN) {
-            List<Expression> operands = Expressions.getChildren(resolveOperator(operator, operand, Literal.ofNull(DataType.UNKNOWN)));
-            typedArray = Coercions.coerceImplicitly(array, DataType.ofArray(operand.type().kind() == TypeKind.CHAR && ComparisonOperator.findBySymbol(operator) != null ? DataType.of(TypeKind.CHAR) : operands.getLast().type().removeModifiers()));
+            List<Expression> operands =
+                    Expressions.getChildren(resolveOperator(operator, operand, Literal.ofNull(DataType.UNKNOWN)));
+            typedArray = Coercions.coerceImplicitly(
+                    array,
+                    DataType.ofArray(
+                            operand.type().kind() == TypeKind.CHAR && ComparisonOperator.findBySymbol(operator) != null
+                                    ? DataType.of(TypeKind.CHAR)
+                                    : operands.getLast().type().removeModifiers()));
         }
         if (typedArray.type().kind() != TypeKind.ARRAY) {
-            throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         }
         Expression element = new ColumnReference(1, typedArray.type().getElementType());
         Expression typedOperand = operand;
         if (operand.type().kind() == TypeKind.UNKNOWN) {
-            typedOperand = Coercions.coerceImplicitly(operand, Expressions.getChildren(resolveOperator(operator, Literal.ofNull(DataType.UNKNOWN), element)).getFirst().type());
+            typedOperand = Coercions.coerceImplicitly(
+                    operand,
+                    Expressions.getChildren(resolveOperator(operator, Literal.ofNull(DataType.UNKNOWN), element))
+                            .getFirst()
+                            .type());
         }
         Expression predicate = resolveOperator(operator, new ColumnReference(0, typedOperand.type()), element);
         if (predicate.type().kind() != TypeKind.BOOLEAN) {
-            throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }
         return new ArrayComparison(typedOperand, typedArray, predicate, all);
     }
@@ -174,11 +237,17 @@ public final class ExpressionResolver {
             throw new LivemirrorException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
         }
         elements.forEach(element -> DataType.ofArray(element.type()));
-        DataType type = elementType != null ? elementType : Coercions.findCommonType("ARRAY", CallResolver.getTypes(elements));
+        DataType type =
+                elementType != null ? elementType : Coercions.findCommonType("ARRAY", CallResolver.getTypes(elements));
         if (elements.isEmpty()) {
             return Literals.fromObject(DataType.ofArray(type), List.of());
         }
-        return new Call("array", elements.stream().map(element -> Coercions.castExplicitly(element, type)).toList(), DataType.ofArray(type));
+        return new Call(
+                "array",
+                elements.stream()
+                        .map(element -> Coercions.castExplicitly(element, type))
+                        .toList(),
+                DataType.ofArray(type));
     }
 
     public static Expression resolveSubscript(Expression array, Expression index) {
@@ -186,12 +255,19 @@ public final class ExpressionResolver {
             return resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT));
         }
         if (array.type().kind() != TypeKind.ARRAY) {
-            throw new LivemirrorException(SqlState.DATATYPE_MISMATCH, "cannot subscript type " + array.type().formatName() + " because it does not support subscripting");
+            throw new LivemirrorException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "cannot subscript type " + array.type().formatName() + " because it does not support subscripting");
         }
-        return new Call("array_element", List.of(array, Coercions.coerceForAssignment(index, DataType.INTEGER)), array.type().getElementType());
+        return new Call(
+                "array_element",
+                List.of(array, Coercions.coerceForAssignment(index, DataType.INTEGER)),
+                array.type().getElementType());
     }
 
     private static List<Expression> coerceAll(List<Expression> expressions, DataType type) {
-        return expressions.stream().map(expression -> Coercions.coerceImplicitly(expression, type)).toList();
+        return expressions.stream()
+                .map(expression -> Coercions.coerceImplicitly(expression, type))
+                .toList();
     }
 }

@@ -40,8 +40,15 @@ final class InListEvaluator implements Evaluator {
         }
         containsNull = values.size() < inList.values().size();
         boolean isLong = keyType.getPhysicalType() == PhysicalType.LONG;
-        longKeys = isLong ? values.stream().flatMapToLong(this::findLongKey).sorted().toArray() : new long[0];
-        byteKeys = isLong ? new byte[0][] : values.stream().map(value -> ValueOrder.toKeyBytes(keyType, value)).sorted(Arrays::compareUnsigned).toArray(byte[][]::new);
+        longKeys = isLong
+                ? values.stream().flatMapToLong(this::findLongKey).sorted().toArray()
+                : new long[0];
+        byteKeys = isLong
+                ? new byte[0][]
+                : values.stream()
+                        .map(value -> ValueOrder.toKeyBytes(keyType, value))
+                        .sorted(Arrays::compareUnsigned)
+                        .toArray(byte[][]::new);
     }
 
     static Evaluator create(InList inList, ExpressionCompiler compiler) {
@@ -51,14 +58,18 @@ final class InListEvaluator implements Evaluator {
         if (ExpressionProperties.isVolatile(inList.operand())) {
             throw LivemirrorException.createUnsupported("IN with a volatile operand and values that are not constants");
         }
-        return compiler.compileNode(new Or(inList.values().stream().<Expression>map(value -> new Comparison(ComparisonOperator.EQUAL, inList.operand(), value)).toList()));
+        return compiler.compileNode(new Or(inList.values().stream()
+                .<Expression>map(value -> new Comparison(ComparisonOperator.EQUAL, inList.operand(), value))
+                .toList()));
     }
 
     /** A numeric that the operand's scale cannot represent has no key, because no row equals it. */
     private LongStream findLongKey(Object value) {
         if (value instanceof Numeric numeric) {
             Numeric rounded = numeric.round(keyType.scale(), RoundingMode.DOWN);
-            return rounded.fitsLong() && rounded.compareTo(numeric) == 0 ? LongStream.of(rounded.toUnscaled()) : LongStream.empty();
+            return rounded.fitsLong() && rounded.compareTo(numeric) == 0
+                    ? LongStream.of(rounded.toUnscaled())
+                    : LongStream.empty();
         }
         return LongStream.of(ValueOrder.toKeyLong(keyType, Values.toLong(value)));
     }
@@ -75,7 +86,10 @@ final class InListEvaluator implements Evaluator {
         } else {
             BytesVector bytes = Vectors.toBytes(keys, rowCount);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                results[rowIndex] = !bytes.isNull(rowIndex) && containsBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]) ? 1 : 0;
+                results[rowIndex] = !bytes.isNull(rowIndex)
+                                && containsBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex])
+                        ? 1
+                        : 0;
             }
         }
         if (!containsNull) {
@@ -103,7 +117,8 @@ final class InListEvaluator implements Evaluator {
         int high = byteKeys.length - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int order = Arrays.compareUnsigned(byteKeys[middle], 0, byteKeys[middle].length, data, start, start + length);
+            int order =
+                    Arrays.compareUnsigned(byteKeys[middle], 0, byteKeys[middle].length, data, start, start + length);
             if (order == 0) {
                 return true;
             }

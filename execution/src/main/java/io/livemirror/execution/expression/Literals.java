@@ -27,7 +27,10 @@ public final class Literals {
         if (type.getPhysicalType() == PhysicalType.BYTES) {
             return Literal.ofBytes(type, Values.toBytes(value));
         }
-        return Literal.ofLong(type, Values.toLong(value instanceof Numeric numeric ? numeric.round(type.scale(), RoundingMode.HALF_UP) : value));
+        return Literal.ofLong(
+                type,
+                Values.toLong(
+                        value instanceof Numeric numeric ? numeric.round(type.scale(), RoundingMode.HALF_UP) : value));
     }
 
     public static @Nullable Object toObject(Literal literal) {
@@ -35,7 +38,9 @@ public final class Literals {
             return null;
         }
         DataType type = literal.type();
-        return type.getPhysicalType() == PhysicalType.LONG ? Values.fromLong(type.kind(), literal.longValue(), type.scale()) : Values.fromBytes(type, literal.bytesValue(), 0, literal.bytesValue().length);
+        return type.getPhysicalType() == PhysicalType.LONG
+                ? Values.fromLong(type.kind(), literal.longValue(), type.scale())
+                : Values.fromBytes(type, literal.bytesValue(), 0, literal.bytesValue().length);
     }
 
     public static Literal fromVector(DataType type, ColumnVector vector, int rowIndex) {
@@ -54,12 +59,16 @@ public final class Literals {
     public static ColumnVector toVector(Literal literal, int rowCount) {
         DataType type = literal.type();
         if (literal.isNull()) {
-            return type.kind() == TypeKind.NUMERIC ? Values.createVector(type, new Object[rowCount], rowCount) : Vectors.createNulls(type, rowCount);
+            return type.kind() == TypeKind.NUMERIC
+                    ? Values.createVector(type, new Object[rowCount], rowCount)
+                    : Vectors.createNulls(type, rowCount);
         }
         if (type.getPhysicalType() == PhysicalType.LONG || type.kind() == TypeKind.NUMERIC) {
-            return Vectors.repeatValue(Values.createVector(type, new @Nullable Object[] {toObject(literal)}, 1), 0, rowCount);
+            return Vectors.repeatValue(
+                    Values.createVector(type, new @Nullable Object[] {toObject(literal)}, 1), 0, rowCount);
         }
         byte[] bytes = literal.bytesValue();
-        return new DictionaryVector(new int[rowCount], null, new BytesVector(bytes, new int[1], new int[] {bytes.length}, null), 1);
+        return new DictionaryVector(
+                new int[rowCount], null, new BytesVector(bytes, new int[1], new int[] {bytes.length}, null), 1);
     }
 }

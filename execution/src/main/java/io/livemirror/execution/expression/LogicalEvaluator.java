@@ -13,7 +13,9 @@ final class LogicalEvaluator implements Evaluator {
     private final boolean isAnd;
 
     LogicalEvaluator(List<Expression> operands, boolean isAnd, ExpressionCompiler compiler) {
-        this.operands = operands.stream().map(operand -> new SubsetEvaluator(operand, compiler)).toList();
+        this.operands = operands.stream()
+                .map(operand -> new SubsetEvaluator(operand, compiler))
+                .toList();
         this.isAnd = isAnd;
     }
 

@@ -22,7 +22,13 @@ public final class OverloadResolver {
 
     /** Returns the index of the candidate that a function call with {@code arguments} selects. */
     public static int selectOverload(String name, List<DataType> arguments, List<List<DataType>> candidates) {
-        return selectCandidate(name, arguments, candidates.stream().map(types -> types.stream().<ParameterType>map(Concrete::new).toList()).toList());
+        return selectCandidate(
+                name,
+                arguments,
+                candidates.stream()
+                        .map(types ->
+                                types.stream().<ParameterType>map(Concrete::new).toList())
+                        .toList());
     }
 
     static boolean isOperator(String name) {
@@ -30,31 +36,49 @@ public final class OverloadResolver {
     }
 
     static int selectCandidate(String name, List<DataType> argumentTypes, List<List<ParameterType>> candidates) {
-        List<DataType> arguments = argumentTypes.stream().map(DataType::removeModifiers).toList();
-        List<DataType> knownTypes = arguments.stream().filter(type -> !isUnknown(type)).distinct().toList();
-        List<DataType> assumed = knownTypes.size() == 1 ? Collections.nCopies(arguments.size(), knownTypes.getFirst()) : arguments;
-        int exactIndex = candidates.indexOf((isOperator(name) ? assumed : arguments).stream().<ParameterType>map(Concrete::new).toList());
+        List<DataType> arguments =
+                argumentTypes.stream().map(DataType::removeModifiers).toList();
+        List<DataType> knownTypes =
+                arguments.stream().filter(type -> !isUnknown(type)).distinct().toList();
+        List<DataType> assumed =
+                knownTypes.size() == 1 ? Collections.nCopies(arguments.size(), knownTypes.getFirst()) : arguments;
+        int exactIndex = candidates.indexOf((isOperator(name) ? assumed : arguments)
+                .stream().<ParameterType>map(Concrete::new).toList());
         if (exactIndex >= 0) {
             return exactIndex;
         }
-        List<List<ParameterType>> remaining = candidates.stream().filter(candidate -> acceptsArguments(candidate, arguments)).toList();
+        List<List<ParameterType>> remaining = candidates.stream()
+                .filter(candidate -> acceptsArguments(candidate, arguments))
+                .toList();
         if (remaining.isEmpty()) {
-            throw new LivemirrorException(SqlState.UNDEFINED_FUNCTION, isOperator(name) ? "operator does not exist: " + formatCall(name, arguments) : "function " + formatCall(name, arguments) + " does not exist");
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    isOperator(name)
+                            ? "operator does not exist: " + formatCall(name, arguments)
+                            : "function " + formatCall(name, arguments) + " does not exist");
         }
         remaining = keepBestMatches(remaining, arguments, false);
         remaining = keepBestMatches(remaining, arguments, true);
         remaining = resolveUnknownCategories(remaining, arguments);
         if (remaining.size() > 1 && knownTypes.size() == 1) {
-            remaining = remaining.stream().filter(candidate -> acceptsArguments(candidate, assumed)).toList();
+            remaining = remaining.stream()
+                    .filter(candidate -> acceptsArguments(candidate, assumed))
+                    .toList();
         }
         if (remaining.size() != 1) {
-            throw new LivemirrorException(SqlState.AMBIGUOUS_FUNCTION, isOperator(name) ? "operator is not unique: " + formatCall(name, arguments) : "function " + formatCall(name, arguments) + " is not unique");
+            throw new LivemirrorException(
+                    SqlState.AMBIGUOUS_FUNCTION,
+                    isOperator(name)
+                            ? "operator is not unique: " + formatCall(name, arguments)
+                            : "function " + formatCall(name, arguments) + " is not unique");
         }
         return candidates.indexOf(remaining.getFirst());
     }
 
     static String formatCall(String name, List<DataType> arguments) {
-        List<String> typeNames = arguments.stream().map(type -> type.removeModifiers().formatName()).toList();
+        List<String> typeNames = arguments.stream()
+                .map(type -> type.removeModifiers().formatName())
+                .toList();
         if (!isOperator(name) || typeNames.isEmpty()) {
             return name + "(" + String.join(", ", typeNames) + ")";
         }
@@ -81,7 +105,9 @@ public final class OverloadResolver {
         if (isCompatible) {
             return Coercions.findCompatibleType(elementTypes);
         }
-        return elementTypes.isEmpty() ? DataType.UNKNOWN : elementTypes.stream().distinct().count() == 1 ? elementTypes.getFirst() : null;
+        return elementTypes.isEmpty()
+                ? DataType.UNKNOWN
+                : elementTypes.stream().distinct().count() == 1 ? elementTypes.getFirst() : null;
     }
 
     private static boolean acceptsArguments(List<ParameterType> parameters, List<DataType> arguments) {
@@ -89,7 +115,8 @@ public final class OverloadResolver {
             return false;
         }
         for (int index = 0; index < parameters.size(); index++) {
-            if (parameters.get(index) instanceof Concrete(DataType type) && !Coercions.canCoerceImplicitly(arguments.get(index), type)) {
+            if (parameters.get(index) instanceof Concrete(DataType type)
+                    && !Coercions.canCoerceImplicitly(arguments.get(index), type)) {
                 return false;
             }
         }
@@ -97,34 +124,51 @@ public final class OverloadResolver {
     }
 
     /** Keeps the candidates with the most parameters that are the argument's type, or its category's preferred one. */
-    private static List<List<ParameterType>> keepBestMatches(List<List<ParameterType>> candidates, List<DataType> arguments, boolean countsPreferred) {
+    private static List<List<ParameterType>> keepBestMatches(
+            List<List<ParameterType>> candidates, List<DataType> arguments, boolean countsPreferred) {
         int[] matchCounts = new int[candidates.size()];
         for (int candidateIndex = 0; candidateIndex < matchCounts.length; candidateIndex++) {
             for (int index = 0; index < arguments.size(); index++) {
                 DataType argument = arguments.get(index);
-                if (candidates.get(candidateIndex).get(index) instanceof Concrete(DataType type) && (type.equals(argument) || (countsPreferred && Coercions.isPreferred(type) && type.kind().getCategory() == argument.kind().getCategory()))) {
+                if (candidates.get(candidateIndex).get(index) instanceof Concrete(DataType type)
+                        && (type.equals(argument)
+                                || (countsPreferred
+                                        && Coercions.isPreferred(type)
+                                        && type.kind().getCategory()
+                                                == argument.kind().getCategory()))) {
                     matchCounts[candidateIndex]++;
                 }
             }
         }
         int bestCount = Arrays.stream(matchCounts).max().orElse(0);
-        return IntStream.range(0, matchCounts.length).filter(index -> matchCounts[index] == bestCount).mapToObj(candidates::get).toList();
+        return IntStream.range(0, matchCounts.length)
+                .filter(index -> matchCounts[index] == bestCount)
+                .mapToObj(candidates::get)
+                .toList();
     }
 
     /** An untyped argument is a string if any candidate takes one there, or else the category that they all take. */
-    private static List<List<ParameterType>> resolveUnknownCategories(List<List<ParameterType>> candidates, List<DataType> arguments) {
+    private static List<List<ParameterType>> resolveUnknownCategories(
+            List<List<ParameterType>> candidates, List<DataType> arguments) {
         List<List<ParameterType>> remaining = new ArrayList<>(candidates);
         for (int position = 0; position < arguments.size(); position++) {
             int index = position;
             if (isUnknown(arguments.get(index))) {
-                List<ParameterType> parameters = candidates.stream().map(candidate -> candidate.get(index)).toList();
-                List<Character> categories = parameters.stream().map(OverloadResolver::getCategory).distinct().toList();
+                List<ParameterType> parameters = candidates.stream()
+                        .map(candidate -> candidate.get(index))
+                        .toList();
+                List<Character> categories = parameters.stream()
+                        .map(OverloadResolver::getCategory)
+                        .distinct()
+                        .toList();
                 if (categories.size() > 1 && !categories.contains('S')) {
                     return candidates;
                 }
                 char category = categories.size() > 1 ? 'S' : categories.getFirst();
-                boolean hasPreferred = parameters.stream().anyMatch(parameter -> getCategory(parameter) == category && isPreferred(parameter));
-                remaining.removeIf(candidate -> getCategory(candidate.get(index)) != category || (hasPreferred && !isPreferred(candidate.get(index))));
+                boolean hasPreferred = parameters.stream()
+                        .anyMatch(parameter -> getCategory(parameter) == category && isPreferred(parameter));
+                remaining.removeIf(candidate -> getCategory(candidate.get(index)) != category
+                        || (hasPreferred && !isPreferred(candidate.get(index))));
             }
         }
         return remaining.isEmpty() ? candidates : remaining;

@@ -40,7 +40,9 @@ final class ResultMerger {
         int[] sourceIndexes = new int[rowCount];
         for (Part part : parts) {
             // A constant is copied once instead of once per row.
-            boolean isConstant = part.values() instanceof DictionaryVector codes && codes.dictionarySize() == 1 && codes.nulls() == null;
+            boolean isConstant = part.values() instanceof DictionaryVector codes
+                    && codes.dictionarySize() == 1
+                    && codes.nulls() == null;
             int offset = concatenation.getRowCount();
             for (int index = 0; index < part.count(); index++) {
                 sourceIndexes[part.rowIndexes()[index]] = isConstant ? offset : offset + index;
@@ -69,7 +71,8 @@ final class ResultMerger {
 
     private LongVector mergeLongs(int scale) {
         long[] results = new long[rowCount];
-        boolean[] resultNulls = parts.stream().anyMatch(part -> part.values().nulls() != null) ? new boolean[rowCount] : null;
+        boolean[] resultNulls =
+                parts.stream().anyMatch(part -> part.values().nulls() != null) ? new boolean[rowCount] : null;
         for (Part part : parts) {
             long[] values = ((LongVector) part.values()).values();
             boolean[] nulls = part.values().nulls();

@@ -28,21 +28,31 @@ public final class SetReturningCall {
     public SetReturningCall(Call call, EvaluationContext context) {
         columns = getColumns(call);
         generator = Objects.requireNonNull(CallResolver.findDefinition(call).rowGenerator(), call.name());
-        argumentEvaluators = call.arguments().stream().map(argument -> ExpressionCompiler.compile(argument, context)).toList();
+        argumentEvaluators = call.arguments().stream()
+                .map(argument -> ExpressionCompiler.compile(argument, context))
+                .toList();
         arguments = new Arguments(call, context);
     }
 
     public static List<Column> getColumns(Call call) {
         Signature signature = CallResolver.findDefinition(call).signature();
-        DataType elementType = CallResolver.resolveElementType(signature.expandParameters(call.arguments().size()), call.arguments());
-        return IntStream.range(0, signature.results().size()).mapToObj(index -> new Column(signature.resultNames().get(index), signature.results().get(index).resolveType(elementType))).toList();
+        DataType elementType = CallResolver.resolveElementType(
+                signature.expandParameters(call.arguments().size()), call.arguments());
+        return IntStream.range(0, signature.results().size())
+                .mapToObj(index -> new Column(
+                        signature.resultNames().get(index),
+                        signature.results().get(index).resolveType(elementType)))
+                .toList();
     }
 
     /** Returns the function's rows for one input row. They are computed as the iterator advances. */
     public Iterator<Batch> evaluateRow(Batch batch, int rowIndex) {
         Batch row = batch.select(new int[] {rowIndex}, 1);
-        ColumnVector[] vectors = argumentEvaluators.stream().map(evaluator -> evaluator.evaluate(row)).toArray(ColumnVector[]::new);
-        Iterator<?> rows = arguments.loadRow(vectors, 0) ? generator.generateRows(arguments) : Collections.emptyIterator();
+        ColumnVector[] vectors = argumentEvaluators.stream()
+                .map(evaluator -> evaluator.evaluate(row))
+                .toArray(ColumnVector[]::new);
+        Iterator<?> rows =
+                arguments.loadRow(vectors, 0) ? generator.generateRows(arguments) : Collections.emptyIterator();
         return new Iterator<>() {
             @Override
             public boolean hasNext() {
@@ -65,7 +75,8 @@ public final class SetReturningCall {
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
             @Nullable Object[] values = new Object[collected.size()];
             for (int index = 0; index < values.length; index++) {
-                values[index] = collected.get(index) instanceof Object[] fields ? fields[columnIndex] : collected.get(index);
+                values[index] =
+                        collected.get(index) instanceof Object[] fields ? fields[columnIndex] : collected.get(index);
             }
             vectors[columnIndex] = Values.createVector(columns.get(columnIndex).type(), values, values.length);
         }

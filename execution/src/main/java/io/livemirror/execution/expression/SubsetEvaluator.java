@@ -12,7 +12,8 @@ final class SubsetEvaluator {
     SubsetEvaluator(Expression expression, ExpressionCompiler compiler) {
         int[] indexes = Expressions.findColumns(expression).stream().toArray();
         columnIndexes = indexes;
-        evaluator = compiler.compileNode(Expressions.remapColumns(expression, index -> Arrays.binarySearch(indexes, index)));
+        evaluator = compiler.compileNode(
+                Expressions.remapColumns(expression, index -> Arrays.binarySearch(indexes, index)));
     }
 
     /** Returns one value for each of the first {@code count} of the ascending {@code rowIndexes}. */

@@ -67,11 +67,13 @@ public final class Arguments {
         return context.getTimeZone();
     }
 
-    @Nullable Object[] getValues() {
+    @Nullable
+    Object[] getValues() {
         return values;
     }
 
-    @Nullable Object findValue(int index) {
+    @Nullable
+    Object findValue(int index) {
         return index < values.length ? values[index] : null;
     }
 

@@ -26,7 +26,8 @@ final class ArithmeticOperators {
     static void register(FunctionRegistry registry) {
         for (String operator : List.of("+", "-", "*", "/")) {
             registerMixedWidths(registry, operator, INTEGER_TYPES, ArithmeticOperators::createIntegerKernel);
-            registerMixedWidths(registry, operator, FLOATING_POINT_TYPES, ArithmeticOperators::createFloatingPointKernel);
+            registerMixedWidths(
+                    registry, operator, FLOATING_POINT_TYPES, ArithmeticOperators::createFloatingPointKernel);
         }
         for (String type : INTEGER_TYPES) {
             registerIntegerOperators(registry, type);
@@ -40,21 +41,31 @@ final class ArithmeticOperators {
         registerNumericOperator(registry, "+", Numeric::add);
         registerNumericOperator(registry, "-", Numeric::subtract);
         registerNumericOperator(registry, "*", Numeric::multiply);
-        registry.addFunction("/(numeric, numeric) numeric", row -> row.getNumeric(0).divide(row.getNumeric(1)));
+        registry.addFunction(
+                "/(numeric, numeric) numeric", row -> row.getNumeric(0).divide(row.getNumeric(1)));
         for (String name : List.of("%", "mod")) {
-            registry.addFunction(name + "(numeric, numeric) numeric", row -> row.getNumeric(0).computeRemainder(row.getNumeric(1)));
+            registry.addFunction(
+                    name + "(numeric, numeric) numeric",
+                    row -> row.getNumeric(0).computeRemainder(row.getNumeric(1)));
         }
         registry.addFunction("+(numeric) numeric", row -> row.getValue(0));
         registry.addKernel("-(numeric) numeric", createNumericFunction(value -> -value, Numeric::negate));
         for (String name : List.of("@", "abs")) {
-            registry.addKernel(name + "(numeric) numeric", createNumericFunction(Math::abs, value -> value.getSign() < 0 ? value.negate() : value));
+            registry.addKernel(
+                    name + "(numeric) numeric",
+                    createNumericFunction(Math::abs, value -> value.getSign() < 0 ? value.negate() : value));
         }
     }
 
-    private static void registerMixedWidths(FunctionRegistry registry, String operator, List<String> types, Kernel.Factory factory) {
+    private static void registerMixedWidths(
+            FunctionRegistry registry, String operator, List<String> types, Kernel.Factory factory) {
         for (int left = 0; left < types.size(); left++) {
             for (int right = 0; right < types.size(); right++) {
-                registry.addKernel("%s(%s, %s) %s".formatted(operator, types.get(left), types.get(right), types.get(Math.max(left, right))), factory);
+                registry.addKernel(
+                        "%s(%s, %s) %s"
+                                .formatted(
+                                        operator, types.get(left), types.get(right), types.get(Math.max(left, right))),
+                        factory);
             }
         }
     }
@@ -78,7 +89,8 @@ final class ArithmeticOperators {
         int unusedBits = Long.SIZE - Byte.SIZE * dataType.kind().getLength();
         int countMask = unusedBits == 0 ? 63 : 31;
         String shift = "(%1$s, int4) %1$s".formatted(type);
-        registry.addLongOperator("<<" + shift, (value, count) -> value << (count & countMask) << unusedBits >> unusedBits);
+        registry.addLongOperator(
+                "<<" + shift, (value, count) -> value << (count & countMask) << unusedBits >> unusedBits);
         registry.addLongOperator(">>" + shift, (value, count) -> value >> (count & countMask));
     }
 
@@ -111,12 +123,19 @@ final class ArithmeticOperators {
         DataType type = call.type();
         char operator = call.name().charAt(0);
         if (operator == '/') {
-            return RowKernels.fromLongOperator((left, right) -> right == -1 ? negateInteger(type, left) : left / checkDivisor(right));
+            return RowKernels.fromLongOperator(
+                    (left, right) -> right == -1 ? negateInteger(type, left) : left / checkDivisor(right));
         }
         int maxBits = Byte.SIZE * type.kind().getLength() - 3;
         return (arguments, rowCount) -> {
             try {
-                return applyOnLongs(operator, (LongVector) arguments[0], (LongVector) arguments[1], rowCount, maxBits, value -> checkInteger(type, value));
+                return applyOnLongs(
+                        operator,
+                        (LongVector) arguments[0],
+                        (LongVector) arguments[1],
+                        rowCount,
+                        maxBits,
+                        value -> checkInteger(type, value));
             } catch (ArithmeticException overflow) {
                 throw createOutOfRange(type);
             }
@@ -124,7 +143,8 @@ final class ArithmeticOperators {
     }
 
     /** Adds, subtracts or multiplies scaled longs, or throws ArithmeticException. */
-    private static LongVector applyOnLongs(char operator, LongVector left, LongVector right, int rowCount, int maxBits, LongUnaryOperator check) {
+    private static LongVector applyOnLongs(
+            char operator, LongVector left, LongVector right, int rowCount, int maxBits, LongUnaryOperator check) {
         int scale = operator == '*' ? left.scale() + right.scale() : Math.max(left.scale(), right.scale());
         long[] results;
         LongBinaryOperator exactOperator;
@@ -134,24 +154,48 @@ final class ArithmeticOperators {
         } else {
             long leftFactor = Numeric.getPowerOfTen(scale - left.scale());
             long rightFactor = Numeric.getPowerOfTen(scale - right.scale());
-            results = LongArithmetic.addScaled(left.values(), leftFactor, right.values(), operator == '+' ? rightFactor : -rightFactor, rowCount, maxBits);
+            results = LongArithmetic.addScaled(
+                    left.values(),
+                    leftFactor,
+                    right.values(),
+                    operator == '+' ? rightFactor : -rightFactor,
+                    rowCount,
+                    maxBits);
             LongBinaryOperator sum = operator == '+' ? Math::addExact : Math::subtractExact;
-            exactOperator = (leftValue, rightValue) -> sum.applyAsLong(Math.multiplyExact(leftValue, leftFactor), Math.multiplyExact(rightValue, rightFactor));
+            exactOperator = (leftValue, rightValue) -> sum.applyAsLong(
+                    Math.multiplyExact(leftValue, leftFactor), Math.multiplyExact(rightValue, rightFactor));
         }
         if (results != null) {
             return new LongVector(results, RowKernels.mergeNulls(left, right, rowCount), scale);
         }
-        return RowKernels.combineLongs(left, right, rowCount, (leftValue, rightValue) -> check.applyAsLong(exactOperator.applyAsLong(check.applyAsLong(leftValue), check.applyAsLong(rightValue))), scale);
+        return RowKernels.combineLongs(
+                left,
+                right,
+                rowCount,
+                (leftValue, rightValue) -> check.applyAsLong(
+                        exactOperator.applyAsLong(check.applyAsLong(leftValue), check.applyAsLong(rightValue))),
+                scale);
     }
 
-    private static void registerNumericOperator(FunctionRegistry registry, String name, BinaryOperator<Numeric> function) {
+    private static void registerNumericOperator(
+            FunctionRegistry registry, String name, BinaryOperator<Numeric> function) {
         char operator = name.charAt(0);
         registry.addKernel(name + "(numeric, numeric) numeric", (call, context) -> {
-            Kernel general = RowKernels.fromRowFunction(row -> function.apply(row.getNumeric(0), row.getNumeric(1)), true).createKernel(call, context);
+            Kernel general = RowKernels.fromRowFunction(
+                            row -> function.apply(row.getNumeric(0), row.getNumeric(1)), true)
+                    .createKernel(call, context);
             return (arguments, rowCount) -> {
-                if (arguments[0] instanceof LongVector left && arguments[1] instanceof LongVector right && (operator != '*' || left.scale() + right.scale() <= DataType.MAX_LONG_PRECISION)) {
+                if (arguments[0] instanceof LongVector left
+                        && arguments[1] instanceof LongVector right
+                        && (operator != '*' || left.scale() + right.scale() <= DataType.MAX_LONG_PRECISION)) {
                     try {
-                        return applyOnLongs(operator, left, right, rowCount, LongArithmetic.SAFE_BITS, ArithmeticOperators::checkUnscaled);
+                        return applyOnLongs(
+                                operator,
+                                left,
+                                right,
+                                rowCount,
+                                LongArithmetic.SAFE_BITS,
+                                ArithmeticOperators::checkUnscaled);
                     } catch (ArithmeticException overflow) {
                         return general.apply(arguments, rowCount);
                     }
@@ -172,8 +216,10 @@ final class ArithmeticOperators {
     /** Creates a function that keeps the scale, and whose result is no greater in magnitude. */
     private static Kernel.Factory createNumericFunction(LongUnaryOperator onUnscaled, UnaryOperator<Numeric> function) {
         return (call, context) -> {
-            Kernel general = RowKernels.fromRowFunction(row -> function.apply(row.getNumeric(0)), true).createKernel(call, context);
-            return (arguments, rowCount) -> arguments[0] instanceof LongVector input && LongArithmetic.measureBits(input.values(), rowCount) <= LongArithmetic.SAFE_BITS
+            Kernel general = RowKernels.fromRowFunction(row -> function.apply(row.getNumeric(0)), true)
+                    .createKernel(call, context);
+            return (arguments, rowCount) -> arguments[0] instanceof LongVector input
+                            && LongArithmetic.measureBits(input.values(), rowCount) <= LongArithmetic.SAFE_BITS
                     ? RowKernels.mapLongs(input, rowCount, onUnscaled, input.scale())
                     : general.apply(arguments, rowCount);
         };
@@ -197,7 +243,8 @@ final class ArithmeticOperators {
                 if (operator == '/' && right == 0 && !Double.isNaN(left)) {
                     throw Numeric.createDivisionByZero();
                 }
-                boolean mayBeZero = operator == '+' || operator == '-' || left == 0 || right == 0 || Double.isInfinite(right);
+                boolean mayBeZero =
+                        operator == '+' || operator == '-' || left == 0 || right == 0 || Double.isInfinite(right);
                 checkFloatingPoint(result, Double.isInfinite(left) || Double.isInfinite(right), mayBeZero);
             }
             return Double.doubleToRawLongBits(result);
@@ -206,7 +253,9 @@ final class ArithmeticOperators {
 
     static double checkFloatingPoint(double result, boolean mayBeInfinite, boolean mayBeZero) {
         if ((Double.isInfinite(result) && !mayBeInfinite) || (result == 0 && !mayBeZero)) {
-            throw new LivemirrorException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: " + (result == 0 ? "underflow" : "overflow"));
+            throw new LivemirrorException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "value out of range: " + (result == 0 ? "underflow" : "overflow"));
         }
         return result;
     }

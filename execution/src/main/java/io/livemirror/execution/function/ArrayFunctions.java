@@ -20,56 +20,95 @@ final class ArrayFunctions {
 
     static void register(FunctionRegistry registry) {
         registry.addNullableFunction("array(any...) anyarray", row -> copyElements(Arrays.asList(row.getValues())));
-        registry.addFunction("array_element(anyarray, int4) anyelement", row -> row.getInt(1) >= 1 && row.getInt(1) <= row.getArray(0).size() ? row.getArray(0).get(row.getInt(1) - 1) : null);
+        registry.addFunction(
+                "array_element(anyarray, int4) anyelement",
+                row -> row.getInt(1) >= 1 && row.getInt(1) <= row.getArray(0).size()
+                        ? row.getArray(0).get(row.getInt(1) - 1)
+                        : null);
         registry.addFunction("array_slice(anyarray, int4, int4) anyarray", row -> {
             int start = Math.clamp(row.getLong(1) - 1, 0, row.getArray(0).size());
-            return row.getArray(0).subList(start, Math.clamp(row.getLong(2), start, row.getArray(0).size()));
+            return row.getArray(0)
+                    .subList(
+                            start,
+                            Math.clamp(row.getLong(2), start, row.getArray(0).size()));
         });
         registerDimensions(registry);
         registerSearches(registry);
-        for (String signature : List.of("||(anycompatiblearray, anycompatiblearray)", "array_cat(anycompatiblearray, anycompatiblearray)", "||(anycompatiblearray, anycompatible)", "array_append(anycompatiblearray, anycompatible)", "||(anycompatible, anycompatiblearray)", "array_prepend(anycompatible, anycompatiblearray)")) {
+        for (String signature : List.of(
+                "||(anycompatiblearray, anycompatiblearray)",
+                "array_cat(anycompatiblearray, anycompatiblearray)",
+                "||(anycompatiblearray, anycompatible)",
+                "array_append(anycompatiblearray, anycompatible)",
+                "||(anycompatible, anycompatiblearray)",
+                "array_prepend(anycompatible, anycompatiblearray)")) {
             registry.addNullableFunction(signature + " anycompatiblearray", ArrayFunctions::concatenateArrays);
         }
-        registry.addFunction("array_reverse(anyarray) anyarray", row -> row.getArray(0).reversed());
+        registry.addFunction(
+                "array_reverse(anyarray) anyarray", row -> row.getArray(0).reversed());
         for (String optional : List.of("", ", text")) {
-            registry.addNullableFunction("array_to_string(anyarray, text" + optional + ") text", ArrayFunctions::joinElements);
-            registry.addNullableFunction("string_to_array(text, text" + optional + ") text[]", ArrayFunctions::splitString);
+            registry.addNullableFunction(
+                    "array_to_string(anyarray, text" + optional + ") text", ArrayFunctions::joinElements);
+            registry.addNullableFunction(
+                    "string_to_array(text, text" + optional + ") text[]", ArrayFunctions::splitString);
         }
-        registry.addSetReturningFunction("unnest(anyarray) anyelement", row -> row.getArray(0).iterator());
-        registry.addSetReturningFunction("generate_subscripts(anyarray, int4) int4", row -> LongStream.rangeClosed(1, hasDimension(row) ? row.getArray(0).size() : 0).iterator());
+        registry.addSetReturningFunction(
+                "unnest(anyarray) anyelement", row -> row.getArray(0).iterator());
+        registry.addSetReturningFunction(
+                "generate_subscripts(anyarray, int4) int4",
+                row -> LongStream.rangeClosed(
+                                1, hasDimension(row) ? row.getArray(0).size() : 0)
+                        .iterator());
         registry.addSetReturningFunction("_pg_expandarray(anyarray) x:anyelement, n:int4", row -> {
             List<?> elements = row.getArray(0);
-            return IntStream.range(0, elements.size()).mapToObj(index -> new @Nullable Object[] {elements.get(index), index + 1L}).iterator();
+            return IntStream.range(0, elements.size())
+                    .mapToObj(index -> new @Nullable Object[] {elements.get(index), index + 1L})
+                    .iterator();
         });
         registry.addUnsupported("unnest(anyarray, anyarray...)", "generate_subscripts(anyarray, int4, bool)");
     }
 
     private static void registerDimensions(FunctionRegistry registry) {
-        registry.addFunction("cardinality(anyarray) int4", row -> (long) row.getArray(0).size());
-        registry.addFunction("array_ndims(anyarray) int4", row -> row.getArray(0).isEmpty() ? null : 1L);
-        registry.addFunction("array_dims(anyarray) text", row -> row.getArray(0).isEmpty() ? null : "[1:" + row.getArray(0).size() + "]");
+        registry.addFunction(
+                "cardinality(anyarray) int4", row -> (long) row.getArray(0).size());
+        registry.addFunction(
+                "array_ndims(anyarray) int4", row -> row.getArray(0).isEmpty() ? null : 1L);
+        registry.addFunction(
+                "array_dims(anyarray) text",
+                row -> row.getArray(0).isEmpty()
+                        ? null
+                        : "[1:" + row.getArray(0).size() + "]");
         registry.addFunction("array_lower(anyarray, int4) int4", row -> hasDimension(row) ? 1L : null);
         for (String name : List.of("array_length", "array_upper")) {
-            registry.addFunction(name + "(anyarray, int4) int4", row -> hasDimension(row) ? (long) row.getArray(0).size() : null);
+            registry.addFunction(
+                    name + "(anyarray, int4) int4",
+                    row -> hasDimension(row) ? (long) row.getArray(0).size() : null);
         }
     }
 
     private static void registerSearches(FunctionRegistry registry) {
-        registry.addFunction("@>(anyarray, anyarray) bool", row -> countContained(row, 0, 1) == row.getArray(1).size());
-        registry.addFunction("<@(anyarray, anyarray) bool", row -> countContained(row, 1, 0) == row.getArray(0).size());
+        registry.addFunction(
+                "@>(anyarray, anyarray) bool",
+                row -> countContained(row, 0, 1) == row.getArray(1).size());
+        registry.addFunction(
+                "<@(anyarray, anyarray) bool",
+                row -> countContained(row, 1, 0) == row.getArray(0).size());
         registry.addFunction("&&(anyarray, anyarray) bool", row -> countContained(row, 0, 1) > 0);
-        addSearch(registry, "array_position(anycompatiblearray, anycompatible) int4", row -> findPositions(row).stream().findFirst().orElse(null));
+        addSearch(
+                registry,
+                "array_position(anycompatiblearray, anycompatible) int4",
+                row -> findPositions(row).stream().findFirst().orElse(null));
         addSearch(registry, "array_positions(anycompatiblearray, anycompatible) int4[]", ArrayFunctions::findPositions);
         addSearch(registry, "array_remove(anycompatiblearray, anycompatible) anycompatiblearray", row -> {
             List<@Nullable Object> elements = copyElements(row.getArray(0));
             findPositions(row).reversed().forEach(position -> elements.remove(position.intValue() - 1));
             return elements;
         });
-        addSearch(registry, "array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray", row -> {
-            List<@Nullable Object> elements = copyElements(row.getArray(0));
-            findPositions(row).forEach(position -> elements.set(position.intValue() - 1, row.findValue(2)));
-            return elements;
-        });
+        addSearch(
+                registry, "array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray", row -> {
+                    List<@Nullable Object> elements = copyElements(row.getArray(0));
+                    findPositions(row).forEach(position -> elements.set(position.intValue() - 1, row.findValue(2)));
+                    return elements;
+                });
         registry.addUnsupported("array_position(anycompatiblearray, anycompatible, int4)");
     }
 
@@ -89,17 +128,26 @@ final class ArrayFunctions {
     private static boolean isSameElement(Arguments row, @Nullable Object left, @Nullable Object right) {
         DataType elementType = row.getType(0).getElementType();
         ExpressionResolver.checkComparable(elementType);
-        return left == null || right == null ? left == null && right == null : ValueOrder.compareObjects(elementType, left, right) == 0;
+        return (left == null || right == null)
+                ? (left == null && right == null)
+                : ValueOrder.compareObjects(elementType, left, right) == 0;
     }
 
     private static List<Long> findPositions(Arguments row) {
         List<?> elements = row.getArray(0);
-        return IntStream.range(0, elements.size()).filter(index -> isSameElement(row, elements.get(index), row.findValue(1))).mapToObj(index -> index + 1L).toList();
+        return IntStream.range(0, elements.size())
+                .filter(index -> isSameElement(row, elements.get(index), row.findValue(1)))
+                .mapToObj(index -> index + 1L)
+                .toList();
     }
 
     /** Returns how many elements of one argument occur in another. Null occurs nowhere. */
     private static long countContained(Arguments row, int containerIndex, int elementsIndex) {
-        return row.getArray(elementsIndex).stream().filter(element -> element != null && row.getArray(containerIndex).stream().anyMatch(candidate -> isSameElement(row, candidate, element))).count();
+        return row.getArray(elementsIndex).stream()
+                .filter(element -> element != null
+                        && row.getArray(containerIndex).stream()
+                                .anyMatch(candidate -> isSameElement(row, candidate, element)))
+                .count();
     }
 
     private static @Nullable Object concatenateArrays(Arguments row) {
@@ -137,7 +185,9 @@ final class ArrayFunctions {
         if (!(row.findValue(0) instanceof String text)) {
             return null;
         }
-        List<String> parts = text.isEmpty() || row.findValue(1) == null ? text.codePoints().mapToObj(Character::toString).toList() : TextFunctions.splitText(text, row.getString(1));
+        List<String> parts = text.isEmpty() || row.findValue(1) == null
+                ? text.codePoints().mapToObj(Character::toString).toList()
+                : TextFunctions.splitText(text, row.getString(1));
         return Values.mapElements(parts, part -> part.equals(row.findValue(2)) ? null : part);
     }
 }

@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts values between types. {@link Coercions} decides which conversions are allowed. */
 public final class Casts {
-    private static final Map<String, Integer> RELATIVE_DAYS = Map.of("yesterday", -1, "today", 0, "tomorrow", 1, "now", 0);
+    private static final Map<String, Integer> RELATIVE_DAYS =
+            Map.of("yesterday", -1, "today", 0, "tomorrow", 1, "now", 0);
 
     private Casts() {}
 
@@ -51,7 +52,10 @@ public final class Casts {
             return source.equals(target);
         }
         if (to == TypeKind.TEXT || to == TypeKind.VARCHAR) {
-            return (from.isString() && ValueOrder.isIdentity(source)) || from == TypeKind.UNKNOWN || from == TypeKind.JSON || from == TypeKind.JSONB;
+            return (from.isString() && ValueOrder.isIdentity(source))
+                    || from == TypeKind.UNKNOWN
+                    || from == TypeKind.JSON
+                    || from == TypeKind.JSONB;
         }
         if (from == to) {
             return from != TypeKind.CHAR && from != TypeKind.ARRAY;
@@ -76,12 +80,15 @@ public final class Casts {
             return RowKernels.fromLongFunction(conversion);
         }
         Call call = new Call("cast", List.of(new ColumnReference(0, source)), target);
-        Kernel general = RowKernels.fromRowFunction(row -> convertValue(source, target, row.getValue(0), explicit, context), true).createKernel(call, context);
+        Kernel general = RowKernels.fromRowFunction(
+                        row -> convertValue(source, target, row.getValue(0), explicit, context), true)
+                .createKernel(call, context);
         if (source.kind() != TypeKind.NUMERIC && !source.kind().isInteger()) {
             return general;
         }
         return (arguments, rowCount) -> {
-            ColumnVector result = arguments[0] instanceof LongVector input ? convertUnscaled(input, rowCount, target) : null;
+            ColumnVector result =
+                    arguments[0] instanceof LongVector input ? convertUnscaled(input, rowCount, target) : null;
             return result != null ? result : general.apply(arguments, rowCount);
         };
     }
@@ -94,11 +101,16 @@ public final class Casts {
             return null;
         }
         if (target.kind().isInteger()) {
-            return RowKernels.mapLongs(input, rowCount, value -> ArithmeticOperators.checkInteger(target, LongArithmetic.divideRounded(value, divisor)), 0);
+            return RowKernels.mapLongs(
+                    input,
+                    rowCount,
+                    value -> ArithmeticOperators.checkInteger(target, LongArithmetic.divideRounded(value, divisor)),
+                    0);
         }
         if (target.kind() == TypeKind.DOUBLE && bitCount <= Double.PRECISION) {
             // Both operands are exact, so the quotient is correctly rounded.
-            return RowKernels.mapLongs(input, rowCount, value -> Double.doubleToRawLongBits((double) value / (double) divisor), 0);
+            return RowKernels.mapLongs(
+                    input, rowCount, value -> Double.doubleToRawLongBits((double) value / (double) divisor), 0);
         }
         if (target.equals(DataType.NUMERIC)) {
             return input;
@@ -125,7 +137,8 @@ public final class Casts {
     }
 
     /** Returns the conversion between two kinds that are always LONG, or null for other kinds. */
-    private static @Nullable LongUnaryOperator findLongConversion(TypeKind from, DataType target, EvaluationContext context) {
+    private static @Nullable LongUnaryOperator findLongConversion(
+            TypeKind from, DataType target, EvaluationContext context) {
         TypeKind to = target.kind();
         if (from.getCategory() == 'D' && to.getCategory() == 'D' && target.precision() == DataType.UNSPECIFIED) {
             // The time of an infinite timestamp is null.
@@ -145,7 +158,10 @@ public final class Casts {
         }
         return switch (to) {
             case SMALLINT, INTEGER, BIGINT -> value -> ArithmeticOperators.checkInteger(target, value);
-            case OID -> value -> from == TypeKind.BIGINT ? ArithmeticOperators.checkInteger(target, value) : value & 0xFFFF_FFFFL;
+            case OID ->
+                value -> from == TypeKind.BIGINT
+                        ? ArithmeticOperators.checkInteger(target, value)
+                        : value & 0xFFFF_FFFFL;
             case BOOLEAN -> value -> value == 0 ? 0 : 1;
             case REAL -> value -> Double.doubleToRawLongBits((float) value);
             case DOUBLE -> value -> Double.doubleToRawLongBits((double) value);
@@ -158,7 +174,9 @@ public final class Casts {
             if (from == to) {
                 return value;
             }
-            long local = from == TypeKind.DATE ? DateTimes.toTimestamp(value, 0) : from == TypeKind.TIMESTAMPTZ ? TimeZones.toLocal(value, zone) : value;
+            long local = from == TypeKind.DATE
+                    ? DateTimes.toTimestamp(value, 0)
+                    : from == TypeKind.TIMESTAMPTZ ? TimeZones.toLocal(value, zone) : value;
             return switch (to) {
                 case DATE -> DateTimes.toDate(local);
                 case TIME -> DateTimes.toTimeOfDay(local);
@@ -168,10 +186,14 @@ public final class Casts {
         };
     }
 
-    static @Nullable Object convertValue(DataType source, DataType target, Object value, boolean explicit, EvaluationContext context) {
+    static @Nullable Object convertValue(
+            DataType source, DataType target, Object value, boolean explicit, EvaluationContext context) {
         Object converted;
         if (source.kind() == TypeKind.ARRAY && target.kind() == TypeKind.ARRAY) {
-            converted = Values.mapElements(value, element -> convertValue(source.getElementType(), target.getElementType(), element, explicit, context));
+            converted = Values.mapElements(
+                    value,
+                    element ->
+                            convertValue(source.getElementType(), target.getElementType(), element, explicit, context));
         } else if (source.kind() == target.kind()) {
             converted = value instanceof String text ? TypeModifiers.addPadding(source, text) : value;
         } else {
@@ -180,16 +202,21 @@ public final class Casts {
         return converted == null ? null : TypeModifiers.applyModifiers(target, converted, explicit);
     }
 
-    private static @Nullable Object convertKind(DataType source, DataType target, Object value, EvaluationContext context) {
+    private static @Nullable Object convertKind(
+            DataType source, DataType target, Object value, EvaluationContext context) {
         TypeKind from = source.kind();
         TypeKind to = target.kind();
         LongUnaryOperator conversion = findLongConversion(from, target, context);
         if (conversion != null || (isIdentity(source, target) && target.getPhysicalType() == PhysicalType.LONG)) {
-            return Values.fromLong(to, conversion == null ? Values.toLong(value) : conversion.applyAsLong(Values.toLong(value)), 0);
+            return Values.fromLong(
+                    to, conversion == null ? Values.toLong(value) : conversion.applyAsLong(Values.toLong(value)), 0);
         }
         if (to.isString()) {
             return switch (from) {
-                case BOOLEAN -> to == TypeKind.NAME ? TextFormat.formatObject(source, value, context.getTimeZone()) : value.toString();
+                case BOOLEAN ->
+                    to == TypeKind.NAME
+                            ? TextFormat.formatObject(source, value, context.getTimeZone())
+                            : value.toString();
                 case CHAR -> TypeModifiers.removePadding((String) value);
                 default -> TextFormat.formatObject(source, value, context.getTimeZone());
             };
@@ -203,10 +230,12 @@ public final class Casts {
             case Numeric numeric -> convertNumeric(target, numeric);
             case Double real -> Numeric.ofDouble(real, from == TypeKind.REAL ? 6 : 15);
             case JsonValue json -> to == TypeKind.JSON ? json.format() : convertJson(target, json);
-            case ObjectIdentifier identifier -> to == TypeKind.INTEGER ? (long) (int) identifier.oid() : identifier.oid();
+            case ObjectIdentifier identifier ->
+                to == TypeKind.INTEGER ? (long) (int) identifier.oid() : identifier.oid();
             case Interval interval -> {
                 if (interval.isInfinite()) {
-                    throw new LivemirrorException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot convert infinite interval to time");
+                    throw new LivemirrorException(
+                            SqlState.DATETIME_FIELD_OVERFLOW, "cannot convert infinite interval to time");
                 }
                 yield interval.getSpanMicrosOfDay();
             }
@@ -215,7 +244,11 @@ public final class Casts {
                 if (bytes.length > length) {
                     throw ArithmeticOperators.createOutOfRange(target);
                 }
-                yield BinaryFormat.parseObject(target, ByteBuffer.allocate(length).put(length - bytes.length, bytes).array());
+                yield BinaryFormat.parseObject(
+                        target,
+                        ByteBuffer.allocate(length)
+                                .put(length - bytes.length, bytes)
+                                .array());
             }
             default -> convertLong(source, to, (Long) value, context);
         };
@@ -225,11 +258,16 @@ public final class Casts {
         return switch (to) {
             case NUMERIC -> Numeric.of(value);
             case INTERVAL -> new Interval(0, 0, value);
-            case TIME -> DateTimes.isInfinite(value) ? null : createDateTimeConversion(source.kind(), to, context.getTimeZone()).applyAsLong(value);
+            case TIME ->
+                DateTimes.isInfinite(value)
+                        ? null
+                        : createDateTimeConversion(source.kind(), to, context.getTimeZone())
+                                .applyAsLong(value);
             case BYTEA -> BinaryFormat.formatObject(source, value);
             default -> {
                 if (value < 0 || value > Byte.MAX_VALUE) {
-                    throw LivemirrorException.createUnsupported("a \"char\" value of " + value + ", which is outside ASCII,");
+                    throw LivemirrorException.createUnsupported(
+                            "a \"char\" value of " + value + ", which is outside ASCII,");
                 }
                 yield value == 0 ? "" : String.valueOf((char) value);
             }
@@ -245,8 +283,11 @@ public final class Casts {
         if (word.equals("now")) {
             return convertValue(DataType.TIMESTAMPTZ, target, now, false, context);
         }
-        long date = DateTimes.toDate(TimeZones.toLocal(now, context.getTimeZone())) + RELATIVE_DAYS.getOrDefault(word, 0);
-        return target.kind() == TypeKind.TIME ? TextFormat.parseObject(target, text, context.getTimeZone()) : convertValue(DataType.DATE, target, date, false, context);
+        long date =
+                DateTimes.toDate(TimeZones.toLocal(now, context.getTimeZone())) + RELATIVE_DAYS.getOrDefault(word, 0);
+        return target.kind() == TypeKind.TIME
+                ? TextFormat.parseObject(target, text, context.getTimeZone())
+                : convertValue(DataType.DATE, target, date, false, context);
     }
 
     private static Object convertNumeric(DataType target, Numeric value) {
@@ -254,9 +295,12 @@ public final class Casts {
             return NumberText.parseFloatingPoint(target.kind(), value.toString());
         }
         if (!value.isFinite()) {
-            throw new LivemirrorException(SqlState.FEATURE_NOT_SUPPORTED, "cannot convert " + (value.isNaN() ? "NaN" : "infinity") + " to " + target.formatName());
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "cannot convert " + (value.isNaN() ? "NaN" : "infinity") + " to " + target.formatName());
         }
-        BigInteger rounded = value.toBigDecimal().setScale(0, RoundingMode.HALF_UP).unscaledValue();
+        BigInteger rounded =
+                value.toBigDecimal().setScale(0, RoundingMode.HALF_UP).unscaledValue();
         if (rounded.bitLength() >= Long.SIZE) {
             throw ArithmeticOperators.createOutOfRange(target);
         }
@@ -267,8 +311,13 @@ public final class Casts {
         return switch (json) {
             case JsonNull _ -> null;
             case JsonBoolean(boolean value) when target.kind() == TypeKind.BOOLEAN -> value;
-            case JsonNumber(Numeric value) when target.kind() != TypeKind.BOOLEAN -> target.kind() == TypeKind.NUMERIC ? value : convertNumeric(target, value);
-            default -> throw new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "cannot cast jsonb " + json.getTypeName() + " to type " + target.formatName());
+            case JsonNumber(Numeric value)
+            when target.kind() != TypeKind.BOOLEAN ->
+                target.kind() == TypeKind.NUMERIC ? value : convertNumeric(target, value);
+            default ->
+                throw new LivemirrorException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "cannot cast jsonb " + json.getTypeName() + " to type " + target.formatName());
         };
     }
 

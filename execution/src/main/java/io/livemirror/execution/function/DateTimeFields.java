@@ -32,7 +32,28 @@ final class DateTimeFields {
     private static final Set<Field> MONOTONIC_FIELDS = EnumSet.range(Field.YEAR, Field.JULIAN);
 
     private enum Field {
-        MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR, DAY, WEEK, MONTH, QUARTER, YEAR, DECADE, CENTURY, MILLENNIUM, EPOCH, ISOYEAR, JULIAN, DOW, ISODOW, DOY, TIMEZONE, TIMEZONE_HOUR, TIMEZONE_MINUTE
+        MICROSECOND,
+        MILLISECOND,
+        SECOND,
+        MINUTE,
+        HOUR,
+        DAY,
+        WEEK,
+        MONTH,
+        QUARTER,
+        YEAR,
+        DECADE,
+        CENTURY,
+        MILLENNIUM,
+        EPOCH,
+        ISOYEAR,
+        JULIAN,
+        DOW,
+        ISODOW,
+        DOY,
+        TIMEZONE,
+        TIMEZONE_HOUR,
+        TIMEZONE_MINUTE
     }
 
     private DateTimeFields() {}
@@ -47,7 +68,10 @@ final class DateTimeFields {
     private static @Nullable Field findField(String name) {
         TimeUnit unit = TimeUnit.findByName(name);
         String fieldName = unit != null ? unit.name() : name.toUpperCase(Locale.ROOT);
-        return Arrays.stream(Field.values()).filter(field -> field.name().equals(fieldName)).findFirst().orElse(null);
+        return Arrays.stream(Field.values())
+                .filter(field -> field.name().equals(fieldName))
+                .findFirst()
+                .orElse(null);
     }
 
     private static Field resolveField(String name, TypeKind kind) {
@@ -56,7 +80,9 @@ final class DateTimeFields {
             throw DateTimeFunctions.createUnknownUnit(name);
         }
         if (!isSupported(field, kind)) {
-            throw new LivemirrorException(SqlState.FEATURE_NOT_SUPPORTED, "unit \"" + name + "\" not supported for type " + kind.getSqlName());
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "unit \"" + name + "\" not supported for type " + kind.getSqlName());
         }
         return field;
     }
@@ -71,7 +97,9 @@ final class DateTimeFields {
     }
 
     private static int getScale(Field field, TypeKind kind) {
-        return field == Field.MILLISECOND ? 3 : field == Field.SECOND || (field == Field.EPOCH && kind != TypeKind.DATE) ? 6 : 0;
+        return field == Field.MILLISECOND
+                ? 3
+                : field == Field.SECOND || (field == Field.EPOCH && kind != TypeKind.DATE) ? 6 : 0;
     }
 
     private static Kernel createKernel(Call call, EvaluationContext context) {
@@ -81,17 +109,21 @@ final class DateTimeFields {
         TypeKind kind = castsDate ? TypeKind.TIMESTAMP : type.kind();
         ZoneId zone = DateTimeFunctions.getZone(type, context);
         LastValueCache<String, Field> fields = new LastValueCache<>(name -> resolveField(name, kind));
-        Kernel general = RowKernels.fromRowFunction(row -> {
-            Field field = fields.computeValue(row.getString(0));
-            if (row.getValue(1) instanceof Interval interval) {
-                return extractFromInterval(field, interval, isNumeric);
-            }
-            long value = castsDate ? DateTimes.toTimestamp(row.getLong(1), 0) : row.getLong(1);
-            if (DateTimes.isInfinite(value)) {
-                return MONOTONIC_FIELDS.contains(field) ? createInfinity(value, isNumeric) : null;
-            }
-            return createResult(field, extractUnscaled(field, kind, value, zone), getScale(field, kind), isNumeric);
-        }, true).createKernel(call, context);
+        Kernel general = RowKernels.fromRowFunction(
+                        row -> {
+                            Field field = fields.computeValue(row.getString(0));
+                            if (row.getValue(1) instanceof Interval interval) {
+                                return extractFromInterval(field, interval, isNumeric);
+                            }
+                            long value = castsDate ? DateTimes.toTimestamp(row.getLong(1), 0) : row.getLong(1);
+                            if (DateTimes.isInfinite(value)) {
+                                return MONOTONIC_FIELDS.contains(field) ? createInfinity(value, isNumeric) : null;
+                            }
+                            return createResult(
+                                    field, extractUnscaled(field, kind, value, zone), getScale(field, kind), isNumeric);
+                        },
+                        true)
+                .createKernel(call, context);
         Field field = RowKernels.findConstant(call, 0) instanceof String name ? findField(name) : null;
         if (field == null || !isSupported(field, kind) || kind == TypeKind.INTERVAL || castsDate) {
             return general;
@@ -102,8 +134,12 @@ final class DateTimeFields {
             if (LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
                 return general.apply(arguments, rowCount);
             }
-            LongVector unscaled = RowKernels.mapLongs(input, rowCount, value -> extractUnscaled(field, kind, value, zone), scale);
-            return isNumeric ? unscaled : RowKernels.mapLongs(unscaled, rowCount, value -> Double.doubleToRawLongBits(toDouble(field, value, scale)), 0);
+            LongVector unscaled =
+                    RowKernels.mapLongs(input, rowCount, value -> extractUnscaled(field, kind, value, zone), scale);
+            return isNumeric
+                    ? unscaled
+                    : RowKernels.mapLongs(
+                            unscaled, rowCount, value -> Double.doubleToRawLongBits(toDouble(field, value, scale)), 0);
         };
     }
 
@@ -179,22 +215,29 @@ final class DateTimeFields {
     private static @Nullable Object extractFromInterval(Field field, Interval interval, boolean isNumeric) {
         int months = interval.months();
         if (interval.isInfinite()) {
-            return field == Field.HOUR || field == Field.DAY || MONOTONIC_FIELDS.contains(field) ? createInfinity(months, isNumeric) : null;
+            return field == Field.HOUR || field == Field.DAY || MONOTONIC_FIELDS.contains(field)
+                    ? createInfinity(months, isNumeric)
+                    : null;
         }
         if (field == Field.EPOCH) {
             long yearSeconds = (long) (months / 12) * 1461 * (SECONDS_PER_DAY / 4);
             long monthSeconds = (long) (months % 12) * Interval.DAYS_PER_MONTH * SECONDS_PER_DAY;
             long daySeconds = interval.days() * SECONDS_PER_DAY;
             return isNumeric
-                    ? Numeric.of(BigDecimal.valueOf(interval.micros(), 6).add(BigDecimal.valueOf(yearSeconds + monthSeconds + daySeconds)))
-                    : (double) interval.micros() / 1e6 + (double) yearSeconds + (double) monthSeconds + (double) daySeconds;
+                    ? Numeric.of(BigDecimal.valueOf(interval.micros(), 6)
+                            .add(BigDecimal.valueOf(yearSeconds + monthSeconds + daySeconds)))
+                    : (double) interval.micros() / 1e6
+                            + (double) yearSeconds
+                            + (double) monthSeconds
+                            + (double) daySeconds;
         }
         long unscaled = switch (field) {
             case DAY -> interval.days();
             case WEEK -> interval.days() / 7;
             case MONTH -> months % 12;
             case QUARTER -> months % 12 / 3 + (months < 0 ? -1 : 1);
-            case YEAR, DECADE, CENTURY, MILLENNIUM -> months / TimeUnit.valueOf(field.name()).getMonths();
+            case YEAR, DECADE, CENTURY, MILLENNIUM ->
+                months / TimeUnit.valueOf(field.name()).getMonths();
             default -> extractFromTime(field, interval.micros());
         };
         return createResult(field, unscaled, getScale(field, TypeKind.INTERVAL), isNumeric);

@@ -28,42 +28,68 @@ final class DateTimeFunctions {
     static void register(FunctionRegistry registry) {
         for (String type : List.of("timestamp", "timestamptz")) {
             registry.addKernel("date_trunc(text, %1$s) %1$s".formatted(type), DateTimeFunctions::createTruncateKernel);
-            registry.addKernel("date_bin(interval, %1$s, %1$s) %1$s".formatted(type), DateTimeFunctions::createBinKernel);
-            registry.addFunction("age(%1$s, %1$s) interval".formatted(type), row -> computeAge(row.getLong(0), row.getLong(1), getZone(row.getType(0), row.getContext())));
+            registry.addKernel(
+                    "date_bin(interval, %1$s, %1$s) %1$s".formatted(type), DateTimeFunctions::createBinKernel);
+            registry.addFunction(
+                    "age(%1$s, %1$s) interval".formatted(type),
+                    row -> computeAge(row.getLong(0), row.getLong(1), getZone(row.getType(0), row.getContext())));
         }
-        registry.addFunction("date_trunc(text, timestamptz, text) timestamptz", row -> truncateTimestamp(row.getLong(1), resolveUnit(row.getString(0)), TimeZones.resolveAbbreviationOrZone(row.getString(2))));
-        registry.addFunction("date_trunc(text, interval) interval", row -> truncateInterval(row.getInterval(1), resolveUnit(row.getString(0))));
+        registry.addFunction(
+                "date_trunc(text, timestamptz, text) timestamptz",
+                row -> truncateTimestamp(
+                        row.getLong(1),
+                        resolveUnit(row.getString(0)),
+                        TimeZones.resolveAbbreviationOrZone(row.getString(2))));
+        registry.addFunction(
+                "date_trunc(text, interval) interval",
+                row -> truncateInterval(row.getInterval(1), resolveUnit(row.getString(0))));
         for (String zoneType : List.of("text", "interval")) {
-            registry.addKernel("timezone(%s, timestamp) timestamptz".formatted(zoneType), DateTimeFunctions::createTimeZoneKernel);
-            registry.addKernel("timezone(%s, timestamptz) timestamp".formatted(zoneType), DateTimeFunctions::createTimeZoneKernel);
+            registry.addKernel(
+                    "timezone(%s, timestamp) timestamptz".formatted(zoneType), DateTimeFunctions::createTimeZoneKernel);
+            registry.addKernel(
+                    "timezone(%s, timestamptz) timestamp".formatted(zoneType), DateTimeFunctions::createTimeZoneKernel);
             registry.addUnsupported("timezone(%s, time)".formatted(zoneType));
         }
         registry.addFunction("timezone(timestamp) timestamptz", row -> TimeZones.toUtc(row.getLong(0), row.getZone()));
-        registry.addFunction("timezone(timestamptz) timestamp", row -> TimeZones.toLocal(row.getLong(0), row.getZone()));
+        registry.addFunction(
+                "timezone(timestamptz) timestamp", row -> TimeZones.toLocal(row.getLong(0), row.getZone()));
         for (String type : List.of("date", "timestamp", "timestamptz")) {
             registry.addLongFunction("isfinite(%s) bool".formatted(type), value -> DateTimes.isInfinite(value) ? 0 : 1);
         }
-        registry.addFunction("isfinite(interval) bool", row -> !row.getInterval(0).isInfinite());
-        registry.addFunction("justify_hours(interval) interval", row -> justifyInterval(row.getInterval(0), true, false));
-        registry.addFunction("justify_days(interval) interval", row -> justifyInterval(row.getInterval(0), false, true));
-        registry.addFunction("justify_interval(interval) interval", row -> justifyInterval(row.getInterval(0), true, true));
+        registry.addFunction(
+                "isfinite(interval) bool", row -> !row.getInterval(0).isInfinite());
+        registry.addFunction(
+                "justify_hours(interval) interval", row -> justifyInterval(row.getInterval(0), true, false));
+        registry.addFunction(
+                "justify_days(interval) interval", row -> justifyInterval(row.getInterval(0), false, true));
+        registry.addFunction(
+                "justify_interval(interval) interval", row -> justifyInterval(row.getInterval(0), true, true));
         registerConstructors(registry);
     }
 
     private static void registerConstructors(FunctionRegistry registry) {
-        registry.addLongFunction("to_timestamp(float8) timestamptz", bits -> convertEpochSeconds(Double.longBitsToDouble(bits)));
-        registry.addFunction("make_date(int4, int4, int4) date", row -> DateTimes.checkDate(makeDate(row.getInt(0), row.getInt(1), row.getInt(2))));
+        registry.addLongFunction(
+                "to_timestamp(float8) timestamptz", bits -> convertEpochSeconds(Double.longBitsToDouble(bits)));
+        registry.addFunction(
+                "make_date(int4, int4, int4) date",
+                row -> DateTimes.checkDate(makeDate(row.getInt(0), row.getInt(1), row.getInt(2))));
         registry.addFunction("make_time(int4, int4, float8) time", row -> makeTime(row, 0));
         String fields = "int4, int4, int4, int4, int4, float8";
         registry.addFunction("make_timestamp(" + fields + ") timestamp", DateTimeFunctions::makeTimestamp);
-        registry.addFunction("make_timestamptz(" + fields + ") timestamptz", row -> TimeZones.toUtc(makeTimestamp(row), row.getZone()));
+        registry.addFunction(
+                "make_timestamptz(" + fields + ") timestamptz",
+                row -> TimeZones.toUtc(makeTimestamp(row), row.getZone()));
         registry.addFunction("make_timestamptz(" + fields + ", text) timestamptz", row -> {
             String local = TextFormat.formatObject(DataType.TIMESTAMP, makeTimestamp(row), ZoneOffset.UTC);
-            return row.getString(6).matches("[+-][\\d:]+") ? TextFormat.parseLong(DataType.TIMESTAMPTZ, local + " " + row.getString(6), ZoneOffset.UTC) : TimeZones.toUtc(makeTimestamp(row), TimeZones.resolveAbbreviationOrZone(row.getString(6)));
+            return row.getString(6).matches("[+-][\\d:]+")
+                    ? TextFormat.parseLong(DataType.TIMESTAMPTZ, local + " " + row.getString(6), ZoneOffset.UTC)
+                    : TimeZones.toUtc(makeTimestamp(row), TimeZones.resolveAbbreviationOrZone(row.getString(6)));
         });
         List<String> parameters = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
         for (int count = 0; count <= parameters.size(); count++) {
-            registry.addFunction("make_interval(" + String.join(", ", parameters.subList(0, count)) + ") interval", DateTimeFunctions::makeInterval);
+            registry.addFunction(
+                    "make_interval(" + String.join(", ", parameters.subList(0, count)) + ") interval",
+                    DateTimeFunctions::makeInterval);
         }
     }
 
@@ -75,7 +101,9 @@ final class DateTimeFunctions {
     private static TimeUnit resolveUnit(String name) {
         TimeUnit unit = TimeUnit.findByName(name);
         if (unit == null) {
-            throw name.toLowerCase(Locale.ROOT).startsWith("timezone") ? LivemirrorException.createUnsupported("unit \"" + name + "\" of date_trunc") : createUnknownUnit(name);
+            throw name.toLowerCase(Locale.ROOT).startsWith("timezone")
+                    ? LivemirrorException.createUnsupported("unit \"" + name + "\" of date_trunc")
+                    : createUnknownUnit(name);
         }
         return unit;
     }
@@ -88,15 +116,19 @@ final class DateTimeFunctions {
         ZoneId zone = getZone(call.type(), context);
         TimeUnit unit = RowKernels.findConstant(call, 0) instanceof String name ? TimeUnit.findByName(name) : null;
         if (unit == null) {
-            return RowKernels.fromRowFunction(row -> truncateTimestamp(row.getLong(1), resolveUnit(row.getString(0)), zone), true).createKernel(call, context);
+            return RowKernels.fromRowFunction(
+                            row -> truncateTimestamp(row.getLong(1), resolveUnit(row.getString(0)), zone), true)
+                    .createKernel(call, context);
         }
         // Separate lambdas give the JIT compiler constant divisors for the two most common units.
         boolean isUtc = zone.equals(ZoneOffset.UTC);
         LongUnaryOperator function;
         if (isUtc && unit == TimeUnit.DAY) {
-            function = value -> DateTimes.isInfinite(value) ? value : value - Math.floorMod(value, DateTimes.MICROS_PER_DAY);
+            function = value ->
+                    DateTimes.isInfinite(value) ? value : value - Math.floorMod(value, DateTimes.MICROS_PER_DAY);
         } else if (isUtc && unit == TimeUnit.HOUR) {
-            function = value -> DateTimes.isInfinite(value) ? value : value - Math.floorMod(value, DateTimes.MICROS_PER_HOUR);
+            function = value ->
+                    DateTimes.isInfinite(value) ? value : value - Math.floorMod(value, DateTimes.MICROS_PER_HOUR);
         } else {
             function = value -> truncateTimestamp(value, unit, zone);
         }
@@ -124,7 +156,8 @@ final class DateTimeFunctions {
         int origin = unit.compareTo(TimeUnit.CENTURY) >= 0 ? 12 : 0;
         int month = date.getYear() * 12 + date.getMonthValue() - 1;
         month -= Math.floorMod(month - origin, unit.getMonths());
-        return LocalDate.of(Math.floorDiv(month, 12), Math.floorMod(month, 12) + 1, 1).toEpochDay();
+        return LocalDate.of(Math.floorDiv(month, 12), Math.floorMod(month, 12) + 1, 1)
+                .toEpochDay();
     }
 
     private static Interval truncateInterval(Interval interval, TimeUnit unit) {
@@ -136,9 +169,15 @@ final class DateTimeFunctions {
 
     private static Kernel createBinKernel(Call call, EvaluationContext context) {
         if (RowKernels.findConstant(call, 0) instanceof Interval stride) {
-            return (arguments, rowCount) -> RowKernels.combineLongs((LongVector) arguments[1], (LongVector) arguments[2], rowCount, (value, origin) -> findBin(stride, value, origin), 0);
+            return (arguments, rowCount) -> RowKernels.combineLongs(
+                    (LongVector) arguments[1],
+                    (LongVector) arguments[2],
+                    rowCount,
+                    (value, origin) -> findBin(stride, value, origin),
+                    0);
         }
-        return RowKernels.fromRowFunction(row -> findBin(row.getInterval(0), row.getLong(1), row.getLong(2)), true).createKernel(call, context);
+        return RowKernels.fromRowFunction(row -> findBin(row.getInterval(0), row.getLong(1), row.getLong(2)), true)
+                .createKernel(call, context);
     }
 
     private static long findBin(Interval stride, long timestamp, long origin) {
@@ -152,7 +191,8 @@ final class DateTimeFunctions {
             throw LivemirrorException.createUnsupported("a date_bin stride that contains months or years");
         }
         try {
-            long strideMicros = Math.addExact(Math.multiplyExact(stride.days(), DateTimes.MICROS_PER_DAY), stride.micros());
+            long strideMicros =
+                    Math.addExact(Math.multiplyExact(stride.days(), DateTimes.MICROS_PER_DAY), stride.micros());
             if (strideMicros <= 0) {
                 throw new LivemirrorException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
             }
@@ -165,14 +205,19 @@ final class DateTimeFunctions {
     private static Kernel createTimeZoneKernel(Call call, EvaluationContext context) {
         boolean toUtc = call.type().kind() == TypeKind.TIMESTAMPTZ;
         LastValueCache<Object, ZoneId> zones = new LastValueCache<>(DateTimeFunctions::resolveZone);
-        return RowKernels.fromRowFunction(row -> {
-            long value = row.getLong(1);
-            if (DateTimes.isInfinite(value)) {
-                return value;
-            }
-            ZoneId zone = zones.computeValue(row.getValue(0));
-            return toUtc ? TimeZones.toUtc(value, zone) : DateTimes.checkTimestamp(TimeZones.toLocal(value, zone));
-        }, true).createKernel(call, context);
+        return RowKernels.fromRowFunction(
+                        row -> {
+                            long value = row.getLong(1);
+                            if (DateTimes.isInfinite(value)) {
+                                return value;
+                            }
+                            ZoneId zone = zones.computeValue(row.getValue(0));
+                            return toUtc
+                                    ? TimeZones.toUtc(value, zone)
+                                    : DateTimes.checkTimestamp(TimeZones.toLocal(value, zone));
+                        },
+                        true)
+                .createKernel(call, context);
     }
 
     private static ZoneId resolveZone(Object zone) {
@@ -180,7 +225,9 @@ final class DateTimeFunctions {
             return TimeZones.resolveAbbreviationOrZone((String) zone);
         }
         if (offset.months() != 0 || offset.days() != 0) {
-            throw new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "interval time zone \"" + offset + "\" must be finite and must not include months or days");
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "interval time zone \"" + offset + "\" must be finite and must not include months or days");
         }
         return TimeZones.createOffset(offset.micros() / DateTimes.MICROS_PER_SECOND);
     }
@@ -196,7 +243,9 @@ final class DateTimeFunctions {
         LocalDate earlierDate = DateTimes.toLocalDate(earlier);
         long micros = DateTimes.toTimeOfDay(later) - DateTimes.toTimeOfDay(earlier);
         int days = laterDate.getDayOfMonth() - earlierDate.getDayOfMonth() - (micros < 0 ? 1 : 0);
-        int months = (laterDate.getYear() - earlierDate.getYear()) * 12 + laterDate.getMonthValue() - earlierDate.getMonthValue();
+        int months = (laterDate.getYear() - earlierDate.getYear()) * 12
+                + laterDate.getMonthValue()
+                - earlierDate.getMonthValue();
         for (; days < 0; months--) {
             days += earlierDate.lengthOfMonth();
         }
@@ -220,7 +269,9 @@ final class DateTimeFunctions {
                 days -= Long.signum(days);
             }
         }
-        return carriesDays ? Interval.ofFinite(days / Interval.DAYS_PER_MONTH, days % Interval.DAYS_PER_MONTH, micros) : Interval.ofFinite(months, days, micros);
+        return carriesDays
+                ? Interval.ofFinite(days / Interval.DAYS_PER_MONTH, days % Interval.DAYS_PER_MONTH, micros)
+                : Interval.ofFinite(months, days, micros);
     }
 
     private static long convertEpochSeconds(double seconds) {
@@ -231,7 +282,8 @@ final class DateTimeFunctions {
             throw DateTimes.createOutOfRange("timestamp");
         }
         double postgresEpochSeconds = (double) DateTimes.POSTGRES_EPOCH_MICROS / 1e6;
-        return DateTimes.addMicros((long) Math.rint((seconds - postgresEpochSeconds) * 1e6), DateTimes.POSTGRES_EPOCH_MICROS);
+        return DateTimes.addMicros(
+                (long) Math.rint((seconds - postgresEpochSeconds) * 1e6), DateTimes.POSTGRES_EPOCH_MICROS);
     }
 
     /** A negative year is before Christ. */
@@ -241,7 +293,10 @@ final class DateTimeFunctions {
                 return LocalDate.of(year < 0 ? year + 1 : year, month, day).toEpochDay();
             }
         } catch (DateTimeException invalid) {
-            throw new LivemirrorException(SqlState.DATETIME_FIELD_OVERFLOW, "date field value out of range: %d-%02d-%02d".formatted(year, month, day), invalid);
+            throw new LivemirrorException(
+                    SqlState.DATETIME_FIELD_OVERFLOW,
+                    "date field value out of range: %d-%02d-%02d".formatted(year, month, day),
+                    invalid);
         }
         throw DateTimes.createOutOfRange("year 0 is");
     }
@@ -251,8 +306,16 @@ final class DateTimeFunctions {
         long minute = row.getLong(firstIndex + 1);
         double secondMicros = Math.rint(row.getDouble(firstIndex + 2) * 1e6);
         long micros = hour * DateTimes.MICROS_PER_HOUR + minute * DateTimes.MICROS_PER_MINUTE + (long) secondMicros;
-        if (hour < 0 || hour > 24 || minute < 0 || minute > 59 || !(secondMicros >= 0 && secondMicros <= 6e7) || micros > DateTimes.MICROS_PER_DAY) {
-            throw new LivemirrorException(SqlState.DATETIME_FIELD_OVERFLOW, "time field value out of range: %d:%02d:%s".formatted(hour, minute, row.formatValue(firstIndex + 2)));
+        if (hour < 0
+                || hour > 24
+                || minute < 0
+                || minute > 59
+                || !(secondMicros >= 0 && secondMicros <= 6e7)
+                || micros > DateTimes.MICROS_PER_DAY) {
+            throw new LivemirrorException(
+                    SqlState.DATETIME_FIELD_OVERFLOW,
+                    "time field value out of range: %d:%02d:%s"
+                            .formatted(hour, minute, row.formatValue(firstIndex + 2)));
         }
         return micros;
     }
@@ -274,6 +337,10 @@ final class DateTimeFunctions {
         if (!(micros >= -0x1p63 && micros < 0x1p63)) {
             throw Interval.createOutOfRange();
         }
-        return Interval.ofFinite(fields[0] * 12 + fields[1], fields[2] * 7 + fields[3], fields[4] * DateTimes.MICROS_PER_HOUR + fields[5] * DateTimes.MICROS_PER_MINUTE).add(new Interval(0, 0, (long) micros));
+        return Interval.ofFinite(
+                        fields[0] * 12 + fields[1],
+                        fields[2] * 7 + fields[3],
+                        fields[4] * DateTimes.MICROS_PER_HOUR + fields[5] * DateTimes.MICROS_PER_MINUTE)
+                .add(new Interval(0, 0, (long) micros));
     }
 }

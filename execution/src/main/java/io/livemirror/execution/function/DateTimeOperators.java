@@ -26,20 +26,33 @@ final class DateTimeOperators {
         registry.addLongOperator("+(time, date) timestamp", (time, date) -> DateTimes.toTimestamp(date, time));
         for (String type : List.of("date", "time", "timestamp", "timestamptz")) {
             String result = type.equals("date") ? "timestamp" : type;
-            registry.addKernel("+(%s, interval) %s".formatted(type, result), (call, context) -> createShiftKernel(call, context, 0, false));
-            registry.addKernel("+(interval, %s) %s".formatted(type, result), (call, context) -> createShiftKernel(call, context, 1, false));
-            registry.addKernel("-(%s, interval) %s".formatted(type, result), (call, context) -> createShiftKernel(call, context, 0, true));
+            registry.addKernel(
+                    "+(%s, interval) %s".formatted(type, result),
+                    (call, context) -> createShiftKernel(call, context, 0, false));
+            registry.addKernel(
+                    "+(interval, %s) %s".formatted(type, result),
+                    (call, context) -> createShiftKernel(call, context, 1, false));
+            registry.addKernel(
+                    "-(%s, interval) %s".formatted(type, result),
+                    (call, context) -> createShiftKernel(call, context, 0, true));
         }
         registry.addFunction("-(time, time) interval", row -> new Interval(0, 0, row.getLong(0) - row.getLong(1)));
         for (String type : List.of("timestamp", "timestamptz")) {
-            registry.addFunction("-(%1$s, %1$s) interval".formatted(type), row -> subtractTimestamps(row.getLong(0), row.getLong(1)));
+            registry.addFunction(
+                    "-(%1$s, %1$s) interval".formatted(type),
+                    row -> subtractTimestamps(row.getLong(0), row.getLong(1)));
         }
         registry.addFunction("-(interval) interval", row -> row.getInterval(0).negate());
-        registry.addFunction("+(interval, interval) interval", row -> row.getInterval(0).add(row.getInterval(1)));
-        registry.addFunction("-(interval, interval) interval", row -> row.getInterval(0).subtract(row.getInterval(1)));
-        registry.addFunction("*(interval, float8) interval", row -> row.getInterval(0).multiply(row.getDouble(1)));
-        registry.addFunction("*(float8, interval) interval", row -> row.getInterval(1).multiply(row.getDouble(0)));
-        registry.addFunction("/(interval, float8) interval", row -> row.getInterval(0).divide(row.getDouble(1)));
+        registry.addFunction(
+                "+(interval, interval) interval", row -> row.getInterval(0).add(row.getInterval(1)));
+        registry.addFunction(
+                "-(interval, interval) interval", row -> row.getInterval(0).subtract(row.getInterval(1)));
+        registry.addFunction(
+                "*(interval, float8) interval", row -> row.getInterval(0).multiply(row.getDouble(1)));
+        registry.addFunction(
+                "*(float8, interval) interval", row -> row.getInterval(1).multiply(row.getDouble(0)));
+        registry.addFunction(
+                "/(interval, float8) interval", row -> row.getInterval(0).divide(row.getDouble(1)));
     }
 
     private static long addDays(long date, long days) {
@@ -72,17 +85,29 @@ final class DateTimeOperators {
         TypeKind kind = call.arguments().get(valueIndex).type().kind();
         ZoneId zone = kind == TypeKind.TIMESTAMPTZ ? context.getTimeZone() : ZoneOffset.UTC;
         if (RowKernels.findConstant(call, 1 - valueIndex) instanceof Interval interval) {
-            return (arguments, rowCount) -> RowKernels.mapLongs((LongVector) arguments[valueIndex], rowCount, value -> shiftValue(kind, value, interval, subtracts, zone), 0);
+            return (arguments, rowCount) -> RowKernels.mapLongs(
+                    (LongVector) arguments[valueIndex],
+                    rowCount,
+                    value -> shiftValue(kind, value, interval, subtracts, zone),
+                    0);
         }
-        return RowKernels.fromRowFunction(row -> shiftValue(kind, row.getLong(valueIndex), row.getInterval(1 - valueIndex), subtracts, zone), true).createKernel(call, context);
+        return RowKernels.fromRowFunction(
+                        row -> shiftValue(
+                                kind, row.getLong(valueIndex), row.getInterval(1 - valueIndex), subtracts, zone),
+                        true)
+                .createKernel(call, context);
     }
 
     private static long shiftValue(TypeKind kind, long value, Interval interval, boolean subtracts, ZoneId zone) {
         if (kind != TypeKind.TIME) {
-            return addInterval(kind == TypeKind.DATE ? DateTimes.toTimestamp(value, 0) : value, subtracts ? interval.negate() : interval, zone);
+            return addInterval(
+                    kind == TypeKind.DATE ? DateTimes.toTimestamp(value, 0) : value,
+                    subtracts ? interval.negate() : interval,
+                    zone);
         }
         if (interval.isInfinite()) {
-            throw new LivemirrorException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot add an infinite interval to a time");
+            throw new LivemirrorException(
+                    SqlState.DATETIME_FIELD_OVERFLOW, "cannot add an infinite interval to a time");
         }
         return DateTimes.toTimeOfDay(subtracts ? value - interval.micros() : value + interval.micros());
     }
@@ -101,12 +126,15 @@ final class DateTimeOperators {
         long result = timestamp;
         if (interval.months() != 0) {
             long local = TimeZones.toLocal(result, zone);
-            long date = DateTimes.toLocalDate(local).plusMonths(interval.months()).toEpochDay();
+            long date =
+                    DateTimes.toLocalDate(local).plusMonths(interval.months()).toEpochDay();
             result = TimeZones.toUtc(DateTimes.toTimestamp(date, DateTimes.toTimeOfDay(local)), zone);
         }
         if (interval.days() != 0) {
             long local = TimeZones.toLocal(result, zone);
-            result = TimeZones.toUtc(DateTimes.toTimestamp(DateTimes.toDate(local) + interval.days(), DateTimes.toTimeOfDay(local)), zone);
+            result = TimeZones.toUtc(
+                    DateTimes.toTimestamp(DateTimes.toDate(local) + interval.days(), DateTimes.toTimeOfDay(local)),
+                    zone);
         }
         return DateTimes.addMicros(result, interval.micros());
     }

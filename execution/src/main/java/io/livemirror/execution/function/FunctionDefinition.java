@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param kernelFactory null for a set-returning function, and for an overload that is known but not supported
  * @param rowGenerator the implementation of a set-returning function
  */
-public record FunctionDefinition(Signature signature, Volatility volatility, boolean strict, Kernel.@Nullable Factory kernelFactory, @Nullable RowGenerator rowGenerator) {
+public record FunctionDefinition(
+        Signature signature,
+        Volatility volatility,
+        boolean strict,
+        Kernel.@Nullable Factory kernelFactory,
+        @Nullable RowGenerator rowGenerator) {
     /** What a result depends on besides the arguments. */
     public enum Volatility {
         /** Nothing but the time zone, and that only if the call involves a timestamptz. */

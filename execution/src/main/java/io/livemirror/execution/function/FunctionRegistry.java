@@ -19,7 +19,8 @@ public final class FunctionRegistry {
     /** A function of the session's state. Its arguments may be null. */
     @FunctionalInterface
     public interface SessionFunction {
-        @Nullable Object apply(EvaluationContext context, @Nullable Object[] arguments);
+        @Nullable
+        Object apply(EvaluationContext context, @Nullable Object[] arguments);
     }
 
     private static final class Holder {
@@ -50,7 +51,13 @@ public final class FunctionRegistry {
     }
 
     public void addSessionFunction(String signature, SessionFunction function) {
-        addDefinition(signature, Volatility.SESSION, false, RowKernels.fromRowFunction(arguments -> function.apply(arguments.getContext(), arguments.getValues()), false), null);
+        addDefinition(
+                signature,
+                Volatility.SESSION,
+                false,
+                RowKernels.fromRowFunction(
+                        arguments -> function.apply(arguments.getContext(), arguments.getValues()), false),
+                null);
     }
 
     /** Adds a function that gives null for any null argument. */
@@ -91,7 +98,12 @@ public final class FunctionRegistry {
         }
     }
 
-    private void addDefinition(String signatureText, Volatility volatility, boolean strict, Kernel.@Nullable Factory factory, @Nullable RowGenerator generator) {
+    private void addDefinition(
+            String signatureText,
+            Volatility volatility,
+            boolean strict,
+            Kernel.@Nullable Factory factory,
+            @Nullable RowGenerator generator) {
         Signature signature = Signature.parse(signatureText);
         List<FunctionDefinition> overloads = overloadsByName.computeIfAbsent(signature.name(), _ -> new ArrayList<>());
         overloads.removeIf(overload -> overload.signature().parameters().equals(signature.parameters()));

@@ -24,6 +24,7 @@ final class LikeMatcher {
 
     /** The parts between percent signs. The first and last are anchored, and may be empty. */
     private final byte[][] segments;
+
     private final int lastSegmentCodePoints;
     private final boolean ignoresCase;
     private final boolean endsWithEscape;
@@ -71,17 +72,24 @@ final class LikeMatcher {
         boolean ignoresCase = call.name().endsWith("*");
         if (RowKernels.findConstant(call, 1) instanceof String pattern) {
             LikeMatcher matcher = new LikeMatcher(pattern, ignoresCase);
-            return RowKernels.fromSliceFunction((data, start, length) -> matcher.matchesText(data, start, start + length) != isNegated ? 1 : 0);
+            return RowKernels.fromSliceFunction(
+                    (data, start, length) -> matcher.matchesText(data, start, start + length) != isNegated ? 1 : 0);
         }
-        return RowKernels.fromRowFunction(row -> {
-            byte[] text = row.getBytes(0);
-            return new LikeMatcher(row.getString(1), ignoresCase).matchesText(text, 0, text.length) != isNegated;
-        }, true).createKernel(call, context);
+        return RowKernels.fromRowFunction(
+                        row -> {
+                            byte[] text = row.getBytes(0);
+                            return new LikeMatcher(row.getString(1), ignoresCase).matchesText(text, 0, text.length)
+                                    != isNegated;
+                        },
+                        true)
+                .createKernel(call, context);
     }
 
     static int readEscapeCharacter(String escape) {
         if (escape.codePointCount(0, escape.length()) > 1) {
-            throw new LivemirrorException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string \"" + escape + "\": it must be empty or one character");
+            throw new LivemirrorException(
+                    SqlState.INVALID_ESCAPE_SEQUENCE,
+                    "invalid escape string \"" + escape + "\": it must be empty or one character");
         }
         return escape.isEmpty() ? -1 : escape.codePointAt(0);
     }
@@ -115,7 +123,8 @@ final class LikeMatcher {
             return false;
         }
         if (endsWithEscape) {
-            throw new LivemirrorException(SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+            throw new LivemirrorException(
+                    SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
         }
         int suffixStart = end;
         for (int remaining = lastSegmentCodePoints; remaining > 0 && suffixStart > index; ) {
@@ -144,9 +153,13 @@ final class LikeMatcher {
             long first = (segment[0] & 0xFFL) * LOW_BITS;
             long second = (segment[1] & 0xFFL) * LOW_BITS;
             for (; index + segment.length <= end && index + Long.BYTES < data.length; index += Long.BYTES) {
-                long difference = ((long) LONGS.get(data, index) ^ first) | ((long) LONGS.get(data, index + 1) ^ second);
-                for (long candidates = (difference - LOW_BITS) & ~difference & HIGH_BITS; candidates != 0; candidates &= candidates - 1) {
-                    int matchEnd = matchSegment(segment, data, index + Long.numberOfTrailingZeros(candidates) / Byte.SIZE, end);
+                long difference =
+                        ((long) LONGS.get(data, index) ^ first) | ((long) LONGS.get(data, index + 1) ^ second);
+                for (long candidates = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+                        candidates != 0;
+                        candidates &= candidates - 1) {
+                    int matchEnd = matchSegment(
+                            segment, data, index + Long.numberOfTrailingZeros(candidates) / Byte.SIZE, end);
                     if (matchEnd >= 0) {
                         return matchEnd;
                     }
@@ -154,7 +167,8 @@ final class LikeMatcher {
             }
         }
         for (; index + segment.length <= end; index++) {
-            int matchEnd = index < end && Utf8.isContinuation(data[index]) ? -1 : matchSegment(segment, data, index, end);
+            int matchEnd =
+                    index < end && Utf8.isContinuation(data[index]) ? -1 : matchSegment(segment, data, index, end);
             if (matchEnd >= 0) {
                 return matchEnd;
             }

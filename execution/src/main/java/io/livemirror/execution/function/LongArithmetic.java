@@ -29,7 +29,8 @@ public final class LongArithmetic {
     }
 
     /** Returns {@code left * leftFactor + right * rightFactor}, or null if a term may need more than {@code maxBits}. */
-    static long @Nullable [] addScaled(long[] left, long leftFactor, long[] right, long rightFactor, int count, int maxBits) {
+    static long @Nullable [] addScaled(
+            long[] left, long leftFactor, long[] right, long rightFactor, int count, int maxBits) {
         long[] results = new long[count];
         long leftMagnitudes = 0;
         long rightMagnitudes = 0;
@@ -40,7 +41,8 @@ public final class LongArithmetic {
             leftMagnitudes |= leftValue ^ (leftValue >> 63);
             rightMagnitudes |= rightValue ^ (rightValue >> 63);
         }
-        boolean isSafe = countBits(leftMagnitudes) + countBits(leftFactor - 1) <= maxBits && countBits(rightMagnitudes) + countBits(Math.abs(rightFactor) - 1) <= maxBits;
+        boolean isSafe = countBits(leftMagnitudes) + countBits(leftFactor - 1) <= maxBits
+                && countBits(rightMagnitudes) + countBits(Math.abs(rightFactor) - 1) <= maxBits;
         return isSafe ? results : null;
     }
 

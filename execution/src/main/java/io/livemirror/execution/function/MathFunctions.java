@@ -25,60 +25,87 @@ final class MathFunctions {
 
     static void register(FunctionRegistry registry) {
         registerRounding(registry, "round", RoundingMode.HALF_UP, Math::rint);
-        registerRounding(registry, "trunc", RoundingMode.DOWN, value -> value < 0 ? Math.ceil(value) : Math.floor(value));
+        registerRounding(
+                registry, "trunc", RoundingMode.DOWN, value -> value < 0 ? Math.ceil(value) : Math.floor(value));
         registerRounding(registry, "floor", RoundingMode.FLOOR, Math::floor);
         registerRounding(registry, "ceil", RoundingMode.CEILING, Math::ceil);
         registerRounding(registry, "ceiling", RoundingMode.CEILING, Math::ceil);
         registry.addKernel("round(numeric, int4) numeric", MathFunctions::createRoundKernel);
-        registry.addFunction("trunc(numeric, int4) numeric", row -> row.getNumeric(0).round(row.getInt(1), RoundingMode.DOWN));
+        registry.addFunction(
+                "trunc(numeric, int4) numeric", row -> row.getNumeric(0).round(row.getInt(1), RoundingMode.DOWN));
         registerExponentials(registry);
         registerTrigonometry(registry);
         registerExactFunctions(registry);
         registry.addFunction("width_bucket(float8, float8, float8, int4) int4", MathFunctions::findDoubleBucket);
         registry.addFunction("width_bucket(numeric, numeric, numeric, int4) int4", MathFunctions::findNumericBucket);
-        registry.addVolatileFunction("random() float8", _ -> ThreadLocalRandom.current().nextDouble());
-        registry.addUnsupported("random(int4, int4)", "random(int8, int8)", "random(numeric, numeric)", "width_bucket(anycompatible, anycompatiblearray)");
+        registry.addVolatileFunction(
+                "random() float8", _ -> ThreadLocalRandom.current().nextDouble());
+        registry.addUnsupported(
+                "random(int4, int4)",
+                "random(int8, int8)",
+                "random(numeric, numeric)",
+                "width_bucket(anycompatible, anycompatiblearray)");
     }
 
     private static void addDoubleFunction(FunctionRegistry registry, String name, DoubleUnaryOperator function) {
-        registry.addLongFunction(name + "(float8) float8", bits -> Double.doubleToRawLongBits(function.applyAsDouble(Double.longBitsToDouble(bits))));
+        registry.addLongFunction(
+                name + "(float8) float8",
+                bits -> Double.doubleToRawLongBits(function.applyAsDouble(Double.longBitsToDouble(bits))));
     }
 
-    private static void registerRounding(FunctionRegistry registry, String name, RoundingMode mode, DoubleUnaryOperator function) {
+    private static void registerRounding(
+            FunctionRegistry registry, String name, RoundingMode mode, DoubleUnaryOperator function) {
         addDoubleFunction(registry, name, function);
-        registry.addFunction(name + "(numeric) numeric", row -> row.getNumeric(0).round(0, mode));
+        registry.addFunction(
+                name + "(numeric) numeric", row -> row.getNumeric(0).round(0, mode));
     }
 
     private static Kernel createRoundKernel(Call call, EvaluationContext context) {
-        Kernel general = RowKernels.fromRowFunction(row -> row.getNumeric(0).round(row.getInt(1), RoundingMode.HALF_UP), true).createKernel(call, context);
-        if (!(RowKernels.findConstant(call, 1) instanceof Long scale) || scale < 0 || scale > DataType.MAX_LONG_PRECISION) {
+        Kernel general = RowKernels.fromRowFunction(
+                        row -> row.getNumeric(0).round(row.getInt(1), RoundingMode.HALF_UP), true)
+                .createKernel(call, context);
+        if (!(RowKernels.findConstant(call, 1) instanceof Long scale)
+                || scale < 0
+                || scale > DataType.MAX_LONG_PRECISION) {
             return general;
         }
         return (arguments, rowCount) -> {
-            LongVector rounded = arguments[0] instanceof LongVector input && LongArithmetic.measureBits(input.values(), rowCount) <= LongArithmetic.SAFE_BITS ? Casts.roundToScale(input, rowCount, scale.intValue()) : null;
+            LongVector rounded = arguments[0] instanceof LongVector input
+                            && LongArithmetic.measureBits(input.values(), rowCount) <= LongArithmetic.SAFE_BITS
+                    ? Casts.roundToScale(input, rowCount, scale.intValue())
+                    : null;
             return rounded != null ? rounded : general.apply(arguments, rowCount);
         };
     }
 
     private static void registerExponentials(FunctionRegistry registry) {
         for (String name : List.of("sqrt", "|/")) {
-            addDoubleFunction(registry, name, value -> value < 0 ? Numeric.of(-1).sqrt().toDouble() : Math.sqrt(value));
+            addDoubleFunction(
+                    registry, name, value -> value < 0 ? Numeric.of(-1).sqrt().toDouble() : Math.sqrt(value));
         }
         addDoubleFunction(registry, "cbrt", Math::cbrt);
         addDoubleFunction(registry, "||/", Math::cbrt);
-        addDoubleFunction(registry, "exp", value -> ArithmeticOperators.checkFloatingPoint(Math.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
+        addDoubleFunction(
+                registry,
+                "exp",
+                value -> ArithmeticOperators.checkFloatingPoint(
+                        Math.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
         addDoubleFunction(registry, "ln", value -> Math.log(checkLogarithmArgument(value)));
         registry.addFunction("sqrt(numeric) numeric", row -> row.getNumeric(0).sqrt());
         registry.addFunction("exp(numeric) numeric", row -> NumericMath.exp(row.getNumeric(0)));
         registry.addFunction("ln(numeric) numeric", row -> NumericMath.ln(row.getNumeric(0)));
-        registry.addFunction("log(numeric, numeric) numeric", row -> NumericMath.log(row.getNumeric(0), row.getNumeric(1)));
+        registry.addFunction(
+                "log(numeric, numeric) numeric", row -> NumericMath.log(row.getNumeric(0), row.getNumeric(1)));
         for (String name : List.of("log", "log10")) {
             addDoubleFunction(registry, name, value -> Math.log10(checkLogarithmArgument(value)));
             registry.addFunction(name + "(numeric) numeric", row -> NumericMath.log(Numeric.of(10), row.getNumeric(0)));
         }
         for (String name : List.of("power", "pow", "^")) {
-            registry.addFunction(name + "(float8, float8) float8", row -> computePower(row.getDouble(0), row.getDouble(1)));
-            registry.addFunction(name + "(numeric, numeric) numeric", row -> NumericMath.power(row.getNumeric(0), row.getNumeric(1)));
+            registry.addFunction(
+                    name + "(float8, float8) float8", row -> computePower(row.getDouble(0), row.getDouble(1)));
+            registry.addFunction(
+                    name + "(numeric, numeric) numeric",
+                    row -> NumericMath.power(row.getNumeric(0), row.getNumeric(1)));
         }
     }
 
@@ -108,8 +135,15 @@ final class MathFunctions {
         addDoubleFunction(registry, "sinh", Math::sinh);
         addDoubleFunction(registry, "cosh", Math::cosh);
         addDoubleFunction(registry, "tanh", Math::tanh);
-        addDoubleFunction(registry, "degrees", value -> ArithmeticOperators.checkFloatingPoint(value / RADIANS_PER_DEGREE, Double.isInfinite(value), value == 0));
-        addDoubleFunction(registry, "radians", value -> ArithmeticOperators.checkFloatingPoint(value * RADIANS_PER_DEGREE, true, value == 0));
+        addDoubleFunction(
+                registry,
+                "degrees",
+                value -> ArithmeticOperators.checkFloatingPoint(
+                        value / RADIANS_PER_DEGREE, Double.isInfinite(value), value == 0));
+        addDoubleFunction(
+                registry,
+                "radians",
+                value -> ArithmeticOperators.checkFloatingPoint(value * RADIANS_PER_DEGREE, true, value == 0));
         registry.addFunction("atan2(float8, float8) float8", row -> Math.atan2(row.getDouble(0), row.getDouble(1)));
         registry.addFunction("pi() float8", _ -> Math.PI);
     }
@@ -123,10 +157,22 @@ final class MathFunctions {
 
     private static void registerExactFunctions(FunctionRegistry registry) {
         addDoubleFunction(registry, "sign", value -> value > 0 ? 1 : value < 0 ? -1 : 0);
-        registry.addFunction("sign(numeric) numeric", row -> row.getNumeric(0).isNaN() ? Numeric.NAN : Numeric.of(row.getNumeric(0).getSign()));
-        registry.addFunction("div(numeric, numeric) numeric", row -> row.getNumeric(0).divide(row.getNumeric(1), 0, RoundingMode.DOWN));
-        registry.addFunction("scale(numeric) int4", row -> row.getNumeric(0).isFinite() ? (long) row.getNumeric(0).getScale() : null);
-        registry.addFunction("min_scale(numeric) int4", row -> row.getNumeric(0).isFinite() ? (long) trimScale(row.getNumeric(0)).getScale() : null);
+        registry.addFunction(
+                "sign(numeric) numeric",
+                row -> row.getNumeric(0).isNaN()
+                        ? Numeric.NAN
+                        : Numeric.of(row.getNumeric(0).getSign()));
+        registry.addFunction(
+                "div(numeric, numeric) numeric",
+                row -> row.getNumeric(0).divide(row.getNumeric(1), 0, RoundingMode.DOWN));
+        registry.addFunction(
+                "scale(numeric) int4",
+                row -> row.getNumeric(0).isFinite() ? (long) row.getNumeric(0).getScale() : null);
+        registry.addFunction(
+                "min_scale(numeric) int4",
+                row -> row.getNumeric(0).isFinite()
+                        ? (long) trimScale(row.getNumeric(0)).getScale()
+                        : null);
         registry.addFunction("trim_scale(numeric) numeric", row -> trimScale(row.getNumeric(0)));
         registry.addFunction("factorial(int8) numeric", row -> computeFactorial(row.getLong(0)));
         for (String type : List.of("int4", "int8", "numeric")) {
@@ -141,9 +187,13 @@ final class MathFunctions {
 
     private static Numeric computeFactorial(long value) {
         if (value < 0 || value > MAX_FACTORIAL_ARGUMENT) {
-            throw new LivemirrorException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "the argument " + value + " of factorial must be between 0 and " + MAX_FACTORIAL_ARGUMENT);
+            throw new LivemirrorException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "the argument " + value + " of factorial must be between 0 and " + MAX_FACTORIAL_ARGUMENT);
         }
-        return Numeric.of(new BigDecimal(LongStream.rangeClosed(2, value).mapToObj(BigInteger::valueOf).reduce(BigInteger.ONE, BigInteger::multiply)));
+        return Numeric.of(new BigDecimal(LongStream.rangeClosed(2, value)
+                .mapToObj(BigInteger::valueOf)
+                .reduce(BigInteger.ONE, BigInteger::multiply)));
     }
 
     /** Returns the greatest common divisor, or the least common multiple. */
@@ -160,7 +210,12 @@ final class MathFunctions {
         if (isMultiple && result.signum() != 0) {
             result = leftUnscaled.divide(result).multiply(rightUnscaled).abs();
         }
-        return Casts.convertValue(DataType.NUMERIC, row.getResultType(), Numeric.of(new BigDecimal(result, scale)), false, row.getContext());
+        return Casts.convertValue(
+                DataType.NUMERIC,
+                row.getResultType(),
+                Numeric.of(new BigDecimal(result, scale)),
+                false,
+                row.getContext());
     }
 
     private static long findDoubleBucket(Arguments row) {
@@ -168,14 +223,17 @@ final class MathFunctions {
         double low = row.getDouble(1);
         double high = row.getDouble(2);
         long count = row.getLong(3);
-        checkBucketArguments(count > 0 && !Double.isNaN(value) && Double.isFinite(low) && Double.isFinite(high) && low != high);
+        checkBucketArguments(
+                count > 0 && !Double.isNaN(value) && Double.isFinite(low) && Double.isFinite(high) && low != high);
         if (low < high ? value < low : value > low) {
             return 0;
         }
         if (low < high ? value >= high : value <= high) {
             return ArithmeticOperators.checkInteger(DataType.INTEGER, count + 1);
         }
-        double fraction = Double.isInfinite(high - low) ? (value / 2 - low / 2) / (high / 2 - low / 2) : (value - low) / (high - low);
+        double fraction = Double.isInfinite(high - low)
+                ? (value / 2 - low / 2) / (high / 2 - low / 2)
+                : (value - low) / (high - low);
         return Math.min((long) ((double) count * fraction) + 1, count);
     }
 
@@ -184,13 +242,19 @@ final class MathFunctions {
         Numeric width = row.getNumeric(2).subtract(low);
         long count = row.getLong(3);
         checkBucketArguments(count > 0 && !row.getNumeric(0).isNaN() && width.isFinite() && !width.isZero());
-        double bucket = row.getNumeric(0).subtract(low).multiply(Numeric.of(count)).divide(width, 0, RoundingMode.FLOOR).toDouble();
+        double bucket = row.getNumeric(0)
+                .subtract(low)
+                .multiply(Numeric.of(count))
+                .divide(width, 0, RoundingMode.FLOOR)
+                .toDouble();
         return ArithmeticOperators.checkInteger(DataType.INTEGER, (long) Math.clamp(bucket + 1, 0, (double) count + 1));
     }
 
     private static void checkBucketArguments(boolean isValid) {
         if (!isValid) {
-            throw new LivemirrorException(SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET, "width_bucket needs a positive count, two different finite bounds and an operand other than NaN");
+            throw new LivemirrorException(
+                    SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET,
+                    "width_bucket needs a positive count, two different finite bounds and an operand other than NaN");
         }
     }
 }

@@ -14,6 +14,7 @@ final class NumericMath {
     private static final int GUARD_DIGITS = 20;
     /** Bounds the time of one logarithm. */
     private static final int MAX_WORKING_DIGITS = 5000;
+
     private static final Numeric ONE = Numeric.of(1);
 
     private NumericMath() {}
@@ -28,7 +29,11 @@ final class NumericMath {
         if (exponent >= MAX_EXPONENT) {
             throw Numeric.createOverflow();
         }
-        return round(exponent <= -MAX_EXPONENT ? BigDecimal.ZERO : computeExponential(value.toBigDecimal(), createContext(weight + scale)), scale);
+        return round(
+                exponent <= -MAX_EXPONENT
+                        ? BigDecimal.ZERO
+                        : computeExponential(value.toBigDecimal(), createContext(weight + scale)),
+                scale);
     }
 
     static Numeric ln(Numeric value) {
@@ -64,11 +69,16 @@ final class NumericMath {
         }
         boolean isInteger = exponent.round(0, RoundingMode.DOWN).compareTo(exponent) == 0;
         checkPowerArguments(base.getSign(), exponent.getSign(), isInteger);
-        boolean isNegative = base.getSign() < 0 && exponent.isFinite() && exponent.toBigDecimal().toBigInteger().testBit(0);
+        boolean isNegative = base.getSign() < 0
+                && exponent.isFinite()
+                && exponent.toBigDecimal().toBigInteger().testBit(0);
         Numeric magnitude = base.getSign() < 0 ? base.negate() : base;
         Numeric result;
         if (base.isFinite() && exponent.isFinite()) {
-            result = computeFinitePower(magnitude.toBigDecimal(), exponent, isInteger && Math.abs(exponent.toDouble()) <= Integer.MAX_VALUE);
+            result = computeFinitePower(
+                    magnitude.toBigDecimal(),
+                    exponent,
+                    isInteger && Math.abs(exponent.toDouble()) <= Integer.MAX_VALUE);
         } else {
             int direction = Integer.signum(magnitude.compareTo(ONE)) * exponent.getSign();
             result = direction == 0 ? ONE : direction > 0 ? Numeric.POSITIVE_INFINITY : Numeric.ZERO;
@@ -78,17 +88,22 @@ final class NumericMath {
 
     static void checkPowerArguments(double baseSign, double exponentSign, boolean isIntegerExponent) {
         if (baseSign == 0 && exponentSign < 0) {
-            throw new LivemirrorException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+            throw new LivemirrorException(
+                    SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
         }
         if (baseSign < 0 && !isIntegerExponent) {
-            throw new LivemirrorException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "a negative number raised to a non-integer power yields a complex result");
+            throw new LivemirrorException(
+                    SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+                    "a negative number raised to a non-integer power yields a complex result");
         }
     }
 
     private static Numeric computeFinitePower(BigDecimal base, Numeric exponent, boolean isSmallInteger) {
         int inputScale = Math.max(base.scale(), exponent.getScale());
         if (base.signum() == 0) {
-            return round(exponent.isZero() ? BigDecimal.ONE : base, Numeric.selectResultScale(0, isSmallInteger ? inputScale : 0));
+            return round(
+                    exponent.isZero() ? BigDecimal.ONE : base,
+                    Numeric.selectResultScale(0, isSmallInteger ? inputScale : 0));
         }
         double weight = estimateLog10(base) * exponent.toDouble();
         double maxWeight = isSmallInteger ? Numeric.MAX_INTEGER_DIGITS : MAX_EXPONENT * LOG10_OF_E;
@@ -101,10 +116,14 @@ final class NumericMath {
         int scale = Numeric.selectResultScale((int) weight, inputScale);
         int digitCount = (int) weight + scale;
         if (isSmallInteger && Math.abs(exponent.toDouble()) < 1e9) {
-            return round(base.pow((int) exponent.toDouble(), new MathContext(Math.max(digitCount, 0) + GUARD_DIGITS)), scale);
+            return round(
+                    base.pow((int) exponent.toDouble(), new MathContext(Math.max(digitCount, 0) + GUARD_DIGITS)),
+                    scale);
         }
         MathContext context = createContext(digitCount);
-        return round(computeExponential(computeLogarithm(base, context).multiply(exponent.toBigDecimal(), context), context), scale);
+        return round(
+                computeExponential(computeLogarithm(base, context).multiply(exponent.toBigDecimal(), context), context),
+                scale);
     }
 
     private static Numeric checkLogarithmArgument(Numeric value) {
@@ -116,7 +135,9 @@ final class NumericMath {
 
     static void checkLogarithmSign(double sign) {
         if (sign <= 0) {
-            throw new LivemirrorException(SqlState.INVALID_ARGUMENT_FOR_LOGARITHM, "cannot take logarithm of " + (sign == 0 ? "zero" : "a negative number"));
+            throw new LivemirrorException(
+                    SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
+                    "cannot take logarithm of " + (sign == 0 ? "zero" : "a negative number"));
         }
     }
 
@@ -179,7 +200,9 @@ final class NumericMath {
         BigDecimal power = reduced.subtract(BigDecimal.ONE).divide(reduced.add(BigDecimal.ONE), context);
         BigDecimal square = power.multiply(power, context);
         BigDecimal sum = power;
-        for (int index = 3; power.signum() != 0 && getDecimalExponent(sum) - getDecimalExponent(power) < context.getPrecision(); index += 2) {
+        for (int index = 3;
+                power.signum() != 0 && getDecimalExponent(sum) - getDecimalExponent(power) < context.getPrecision();
+                index += 2) {
             power = power.multiply(square, context);
             sum = sum.add(power.divide(BigDecimal.valueOf(index), context), context);
         }

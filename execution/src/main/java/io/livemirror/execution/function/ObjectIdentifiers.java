@@ -38,7 +38,13 @@ final class ObjectIdentifiers {
         if (kind != TypeKind.REGTYPE) {
             return context.resolveObjectOid(kind, name);
         }
-        String typeName = TYPE_MODIFIERS.matcher(name).replaceAll("").strip().toLowerCase(Locale.ROOT).replace("pg_catalog.", "");
-        return TypeNames.resolveType(typeName.startsWith("\"char\"") ? typeName : typeName.replace("\"", ""), List.of()).getOid();
+        String typeName = TYPE_MODIFIERS
+                .matcher(name)
+                .replaceAll("")
+                .strip()
+                .toLowerCase(Locale.ROOT)
+                .replace("pg_catalog.", "");
+        return TypeNames.resolveType(typeName.startsWith("\"char\"") ? typeName : typeName.replace("\"", ""), List.of())
+                .getOid();
     }
 }

@@ -11,7 +11,12 @@ public sealed interface ParameterType {
 
     /** PostgreSQL's pseudo-types. Those named compatible are coerced to a common type; the others must agree. */
     enum Polymorphic implements ParameterType {
-        ANY, ANYELEMENT, ANYNONARRAY, ANYARRAY, ANYCOMPATIBLE, ANYCOMPATIBLEARRAY;
+        ANY,
+        ANYELEMENT,
+        ANYNONARRAY,
+        ANYARRAY,
+        ANYCOMPATIBLE,
+        ANYCOMPATIBLEARRAY;
 
         public boolean isArray() {
             return this == ANYARRAY || this == ANYCOMPATIBLEARRAY;
@@ -23,7 +28,9 @@ public sealed interface ParameterType {
     }
 
     static ParameterType parse(String name) {
-        return name.startsWith("any") ? Polymorphic.valueOf(name.toUpperCase(Locale.ROOT)) : new Concrete(TypeNames.resolveType(name, List.of()));
+        return name.startsWith("any")
+                ? Polymorphic.valueOf(name.toUpperCase(Locale.ROOT))
+                : new Concrete(TypeNames.resolveType(name, List.of()));
     }
 
     /** Returns the actual type, given the type that the call's polymorphic parameters stand for. */

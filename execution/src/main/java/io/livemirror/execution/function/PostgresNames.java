@@ -28,8 +28,13 @@ public final class PostgresNames {
     }
 
     private static Set<String> loadNames(String resourceName) {
-        try (InputStream input = Objects.requireNonNull(PostgresNames.class.getResourceAsStream(resourceName), resourceName)) {
-            return new String(input.readAllBytes(), UTF_8).lines().filter(line -> !line.startsWith("#")).flatMap(line -> Arrays.stream(line.split(" "))).collect(Collectors.toUnmodifiableSet());
+        try (InputStream input =
+                Objects.requireNonNull(PostgresNames.class.getResourceAsStream(resourceName), resourceName)) {
+            return new String(input.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .flatMap(line -> Arrays.stream(line.split(" ")))
+                    .collect(Collectors.toUnmodifiableSet());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -7,5 +7,6 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface RowFunction {
     /** Returns a value of the class that {@link Values} names for the result type, or null. */
-    @Nullable Object apply(Arguments arguments);
+    @Nullable
+    Object apply(Arguments arguments);
 }

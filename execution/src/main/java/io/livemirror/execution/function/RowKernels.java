@@ -52,10 +52,12 @@ public final class RowKernels {
     }
 
     static Kernel fromLongOperator(LongBinaryOperator function) {
-        return (arguments, rowCount) -> combineLongs((LongVector) arguments[0], (LongVector) arguments[1], rowCount, function, 0);
+        return (arguments, rowCount) ->
+                combineLongs((LongVector) arguments[0], (LongVector) arguments[1], rowCount, function, 0);
     }
 
-    static LongVector combineLongs(LongVector left, LongVector right, int rowCount, LongBinaryOperator function, int resultScale) {
+    static LongVector combineLongs(
+            LongVector left, LongVector right, int rowCount, LongBinaryOperator function, int resultScale) {
         long[] leftValues = left.values();
         long[] rightValues = right.values();
         boolean[] nulls = mergeNulls(left, right, rowCount);
@@ -80,7 +82,8 @@ public final class RowKernels {
             long[] results = new long[rowCount];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 if (!input.isNull(rowIndex)) {
-                    results[rowIndex] = function.apply(input.data(), input.starts()[rowIndex], input.lengths()[rowIndex]);
+                    results[rowIndex] =
+                            function.apply(input.data(), input.starts()[rowIndex], input.lengths()[rowIndex]);
                 }
             }
             return new LongVector(results, input.nulls());

@@ -11,7 +11,12 @@ import java.util.List;
  * @param results one type, or one per column of a function that returns rows
  * @param resultNames the name of each result column
  */
-public record Signature(String name, List<ParameterType> parameters, boolean variadic, List<ParameterType> results, List<String> resultNames) {
+public record Signature(
+        String name,
+        List<ParameterType> parameters,
+        boolean variadic,
+        List<ParameterType> results,
+        List<String> resultNames) {
     /** Parses {@code name(type, type...) type}, or {@code name(type) column:type, column:type}. */
     static Signature parse(String text) {
         int open = text.indexOf('(');
@@ -21,14 +26,22 @@ public record Signature(String name, List<ParameterType> parameters, boolean var
         List<String> results = splitList(text.substring(close + 1));
         return new Signature(
                 name,
-                splitList(parameters.replace("...", "")).stream().map(ParameterType::parse).toList(),
+                splitList(parameters.replace("...", "")).stream()
+                        .map(ParameterType::parse)
+                        .toList(),
                 parameters.endsWith("..."),
-                results.stream().map(result -> ParameterType.parse(result.substring(result.indexOf(':') + 1))).toList(),
-                results.stream().map(result -> result.contains(":") ? result.substring(0, result.indexOf(':')) : name).toList());
+                results.stream()
+                        .map(result -> ParameterType.parse(result.substring(result.indexOf(':') + 1)))
+                        .toList(),
+                results.stream()
+                        .map(result -> result.contains(":") ? result.substring(0, result.indexOf(':')) : name)
+                        .toList());
     }
 
     private static List<String> splitList(String text) {
-        return text.isBlank() ? List.of() : Arrays.stream(text.split(",", -1)).map(String::strip).toList();
+        return text.isBlank()
+                ? List.of()
+                : Arrays.stream(text.split(",", -1)).map(String::strip).toList();
     }
 
     /** Returns the parameters of a call with {@code argumentCount} arguments, with a variadic one repeated. */

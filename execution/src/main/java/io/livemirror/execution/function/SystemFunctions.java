@@ -1,8 +1,8 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.time.Clock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.ObjectIdentifier;
 import io.livemirror.core.type.TimeZones;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Functions of the clock, the settings and types, and those that quote values. */
 final class SystemFunctions {
     private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
-    private static final Pattern FORMAT_SPECIFIER = Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-*)(\\d{1,9}|\\*)?(.?))", Pattern.DOTALL);
+    private static final Pattern FORMAT_SPECIFIER =
+            Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-*)(\\d{1,9}|\\*)?(.?))", Pattern.DOTALL);
 
     private SystemFunctions() {}
 
@@ -28,15 +29,26 @@ final class SystemFunctions {
         for (String signature : List.of("current_setting(text) text", "current_setting(text, bool) text")) {
             registry.addSessionFunction(signature, SystemFunctions::readSetting);
         }
-        registry.addNullableFunction("pg_typeof(any) regtype", row -> new ObjectIdentifier(row.getType(0).getOid(), row.getType(0).removeModifiers().formatName()));
-        registry.addNullableFunction("num_nulls(any...) int4", row -> Arrays.stream(row.getValues()).filter(Objects::isNull).count());
-        registry.addNullableFunction("num_nonnulls(any...) int4", row -> Arrays.stream(row.getValues()).filter(Objects::nonNull).count());
+        registry.addNullableFunction(
+                "pg_typeof(any) regtype",
+                row -> new ObjectIdentifier(
+                        row.getType(0).getOid(),
+                        row.getType(0).removeModifiers().formatName()));
+        registry.addNullableFunction(
+                "num_nulls(any...) int4",
+                row -> Arrays.stream(row.getValues()).filter(Objects::isNull).count());
+        registry.addNullableFunction(
+                "num_nonnulls(any...) int4",
+                row -> Arrays.stream(row.getValues()).filter(Objects::nonNull).count());
         registry.addNullableFunction("greatest(any...) anyelement", row -> findExtreme(row, 1));
         registry.addNullableFunction("least(any...) anyelement", row -> findExtreme(row, -1));
         registry.addFunction("quote_ident(text) text", row -> quoteIdentifier(row.getString(0)));
         for (String type : List.of("text", "anyelement")) {
-            registry.addFunction("quote_literal(" + type + ") text", row -> quoteLiteral(TextFunctions.castToText(row, 0)));
-            registry.addNullableFunction("quote_nullable(" + type + ") text", row -> row.findValue(0) == null ? "NULL" : quoteLiteral(TextFunctions.castToText(row, 0)));
+            registry.addFunction(
+                    "quote_literal(" + type + ") text", row -> quoteLiteral(TextFunctions.castToText(row, 0)));
+            registry.addNullableFunction(
+                    "quote_nullable(" + type + ") text",
+                    row -> row.findValue(0) == null ? "NULL" : quoteLiteral(TextFunctions.castToText(row, 0)));
         }
         registry.addNullableFunction("format(text) text", SystemFunctions::formatText);
         registry.addNullableFunction("format(text, any...) text", SystemFunctions::formatText);
@@ -44,13 +56,18 @@ final class SystemFunctions {
 
     private static void registerClocks(FunctionRegistry registry) {
         for (String name : List.of("now", "transaction_timestamp", "current_timestamp")) {
-            registry.addSessionFunction(name + "() timestamptz", (context, _) -> context.getTransactionTimestampMicros());
+            registry.addSessionFunction(
+                    name + "() timestamptz", (context, _) -> context.getTransactionTimestampMicros());
         }
-        registry.addSessionFunction("statement_timestamp() timestamptz", (context, _) -> context.getStatementTimestampMicros());
-        registry.addSessionFunction("snapshot_timestamp() timestamptz", (context, _) -> context.findSnapshotTimestampMicros());
+        registry.addSessionFunction(
+                "statement_timestamp() timestamptz", (context, _) -> context.getStatementTimestampMicros());
+        registry.addSessionFunction(
+                "snapshot_timestamp() timestamptz", (context, _) -> context.findSnapshotTimestampMicros());
         registry.addSessionFunction("localtimestamp() timestamp", (context, _) -> getLocalTimestamp(context));
-        registry.addSessionFunction("current_date() date", (context, _) -> DateTimes.toDate(getLocalTimestamp(context)));
-        registry.addSessionFunction("localtime() time", (context, _) -> DateTimes.toTimeOfDay(getLocalTimestamp(context)));
+        registry.addSessionFunction(
+                "current_date() date", (context, _) -> DateTimes.toDate(getLocalTimestamp(context)));
+        registry.addSessionFunction(
+                "localtime() time", (context, _) -> DateTimes.toTimeOfDay(getLocalTimestamp(context)));
         registry.addVolatileFunction("clock_timestamp() timestamptz", _ -> Clock.SYSTEM.getWallMicros());
         registry.addUnsupported("current_time()");
     }
@@ -65,7 +82,8 @@ final class SystemFunctions {
         }
         String value = context.findSetting(name);
         if (value == null && !(arguments[arguments.length - 1] instanceof Boolean allowsMissing && allowsMissing)) {
-            throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
         }
         return value;
     }
@@ -73,7 +91,10 @@ final class SystemFunctions {
     private static @Nullable Object findExtreme(Arguments row, int direction) {
         Object extreme = null;
         for (Object value : row.getValues()) {
-            if (value != null && (extreme == null || Integer.signum(ValueOrder.compareObjects(row.getResultType(), value, extreme)) == direction)) {
+            if (value != null
+                    && (extreme == null
+                            || Integer.signum(ValueOrder.compareObjects(row.getResultType(), value, extreme))
+                                    == direction)) {
                 extreme = value;
             }
         }
@@ -81,7 +102,9 @@ final class SystemFunctions {
     }
 
     private static String quoteIdentifier(String name) {
-        return PLAIN_IDENTIFIER.matcher(name).matches() && !PostgresNames.isKeyword(name) ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return PLAIN_IDENTIFIER.matcher(name).matches() && !PostgresNames.isKeyword(name)
+                ? name
+                : '"' + name.replace("\"", "\"\"") + '"';
     }
 
     private static String quoteLiteral(String text) {
@@ -116,11 +139,14 @@ final class SystemFunctions {
 
     private static String formatArgument(Arguments row, int index, String conversion) {
         if (!conversion.matches("[sIL]") || index < 1 || index >= row.getCount()) {
-            throw new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "format() specifier \"%" + conversion + "\" is unrecognized or has no argument " + index);
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "format() specifier \"%" + conversion + "\" is unrecognized or has no argument " + index);
         }
         if (row.findValue(index) == null) {
             if (conversion.equals("I")) {
-                throw new LivemirrorException(SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+                throw new LivemirrorException(
+                        SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
             }
             return conversion.equals("L") ? "NULL" : "";
         }

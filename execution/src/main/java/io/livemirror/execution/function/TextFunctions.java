@@ -28,23 +28,38 @@ final class TextFunctions {
     static void register(FunctionRegistry registry) {
         registerMeasures(registry);
         registerSlices(registry);
-        registry.addKernel("lower(text) text", (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'A', 'Z'));
-        registry.addKernel("upper(text) text", (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'a', 'z'));
+        registry.addKernel(
+                "lower(text) text", (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'A', 'Z'));
+        registry.addKernel(
+                "upper(text) text", (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'a', 'z'));
         registry.addFunction("initcap(text) text", row -> capitalizeWords(row.getString(0)));
         registry.addKernel("||(text, text) text", (_, _) -> TextFunctions::concatenateVectors);
         registry.addFunction("||(text, anynonarray) text", row -> row.getString(0) + castToText(row, 1));
         registry.addFunction("||(anynonarray, text) text", row -> castToText(row, 0) + row.getString(1));
         registry.addNullableFunction("concat(any...) text", row -> joinArguments(row, "", 0));
-        registry.addNullableFunction("concat_ws(text, any...) text", row -> row.findValue(0) == null ? null : joinArguments(row, row.getString(0), 1));
+        registry.addNullableFunction(
+                "concat_ws(text, any...) text",
+                row -> row.findValue(0) == null ? null : joinArguments(row, row.getString(0), 1));
         registry.addFunction("repeat(text, int4) text", row -> repeatText(row.getString(0), row.getInt(1)));
-        registry.addFunction("replace(text, text, text) text", row -> replaceText(row.getString(0), row.getString(1), row.getString(2)));
-        registry.addFunction("reverse(text) text", row -> new StringBuilder(row.getString(0)).reverse().toString());
-        registry.addFunction("translate(text, text, text) text", row -> translateCharacters(row.getString(0), row.getString(1), row.getString(2)));
-        registry.addFunction("split_part(text, text, int4) text", row -> findPart(row.getString(0), row.getString(1), row.getInt(2)));
-        registry.addFunction("ascii(text) int4", row -> row.getString(0).isEmpty() ? 0L : (long) row.getString(0).codePointAt(0));
+        registry.addFunction(
+                "replace(text, text, text) text",
+                row -> replaceText(row.getString(0), row.getString(1), row.getString(2)));
+        registry.addFunction(
+                "reverse(text) text",
+                row -> new StringBuilder(row.getString(0)).reverse().toString());
+        registry.addFunction(
+                "translate(text, text, text) text",
+                row -> translateCharacters(row.getString(0), row.getString(1), row.getString(2)));
+        registry.addFunction(
+                "split_part(text, text, int4) text",
+                row -> findPart(row.getString(0), row.getString(1), row.getInt(2)));
+        registry.addFunction(
+                "ascii(text) int4",
+                row -> row.getString(0).isEmpty() ? 0L : (long) row.getString(0).codePointAt(0));
         registry.addFunction("chr(int4) text", row -> createCharacter(row.getInt(0)));
         for (String name : List.of("starts_with", "^@")) {
-            registry.addFunction(name + "(text, text) bool", row -> row.getString(0).startsWith(row.getString(1)));
+            registry.addFunction(
+                    name + "(text, text) bool", row -> row.getString(0).startsWith(row.getString(1)));
         }
         for (String optional : List.of("", ", text")) {
             registry.addFunction("lpad(text, int4" + optional + ") text", row -> padText(row, true));
@@ -62,13 +77,17 @@ final class TextFunctions {
     private static void registerMeasures(FunctionRegistry registry) {
         for (String name : List.of("length", "char_length", "character_length")) {
             registry.addKernel(name + "(text) int4", (_, _) -> RowKernels.fromSliceFunction(Utf8::countCodePoints));
-            registry.addFunction(name + "(bpchar) int4", row -> countCodePoints(TypeModifiers.removePadding(row.getString(0))));
+            registry.addFunction(
+                    name + "(bpchar) int4", row -> countCodePoints(TypeModifiers.removePadding(row.getString(0))));
         }
-        for (String signature : List.of("octet_length(text)", "octet_length(bpchar)", "octet_length(bytea)", "length(bytea)")) {
+        for (String signature :
+                List.of("octet_length(text)", "octet_length(bpchar)", "octet_length(bytea)", "length(bytea)")) {
             registry.addKernel(signature + " int4", (_, _) -> RowKernels.fromSliceFunction((_, _, length) -> length));
         }
         for (String type : List.of("text", "bytea")) {
-            registry.addKernel("bit_length(" + type + ") int4", (_, _) -> RowKernels.fromSliceFunction((_, _, length) -> (long) Byte.SIZE * length));
+            registry.addKernel(
+                    "bit_length(" + type + ") int4",
+                    (_, _) -> RowKernels.fromSliceFunction((_, _, length) -> (long) Byte.SIZE * length));
         }
         registry.addKernel("hashtext(text) int4", (_, _) -> RowKernels.fromSliceFunction(TextHash::hashText));
         for (String name : List.of("position", "strpos")) {
@@ -83,12 +102,24 @@ final class TextFunctions {
         for (String type : List.of("text", "bytea")) {
             for (String name : List.of("substring", "substr")) {
                 registry.addKernel("%1$s(%2$s, int4) %2$s".formatted(name, type), TextFunctions::createSubstringKernel);
-                registry.addKernel("%1$s(%2$s, int4, int4) %2$s".formatted(name, type), TextFunctions::createSubstringKernel);
+                registry.addKernel(
+                        "%1$s(%2$s, int4, int4) %2$s".formatted(name, type), TextFunctions::createSubstringKernel);
             }
         }
-        registry.addFunction("left(text, int4) text", row -> sliceText(row.getString(0), 0, row.getLong(1) + (row.getLong(1) < 0 ? countCodePoints(row.getString(0)) : 0)));
-        registry.addFunction("right(text, int4) text", row -> sliceText(row.getString(0), (row.getLong(1) < 0 ? 0 : countCodePoints(row.getString(0))) - row.getLong(1), Long.MAX_VALUE));
-        registry.addFunction("overlay(text, text, int4) text", row -> overlayText(row, countCodePoints(row.getString(1))));
+        registry.addFunction(
+                "left(text, int4) text",
+                row -> sliceText(
+                        row.getString(0),
+                        0,
+                        row.getLong(1) + (row.getLong(1) < 0 ? countCodePoints(row.getString(0)) : 0)));
+        registry.addFunction(
+                "right(text, int4) text",
+                row -> sliceText(
+                        row.getString(0),
+                        (row.getLong(1) < 0 ? 0 : countCodePoints(row.getString(0))) - row.getLong(1),
+                        Long.MAX_VALUE));
+        registry.addFunction(
+                "overlay(text, text, int4) text", row -> overlayText(row, countCodePoints(row.getString(1))));
         registry.addFunction("overlay(text, text, int4, int4) text", row -> overlayText(row, row.getLong(3)));
     }
 
@@ -100,7 +131,8 @@ final class TextFunctions {
     private static String sliceText(String text, long start, long end) {
         int length = (int) countCodePoints(text);
         int first = Math.clamp(start, 0, length);
-        return text.substring(text.offsetByCodePoints(0, first), text.offsetByCodePoints(0, Math.clamp(end, first, length)));
+        return text.substring(
+                text.offsetByCodePoints(0, first), text.offsetByCodePoints(0, Math.clamp(end, first, length)));
     }
 
     /** The results share the input's bytes. */
@@ -110,7 +142,11 @@ final class TextFunctions {
             BytesVector input = Vectors.toBytes(arguments[0], rowCount);
             long[] positions = ((LongVector) arguments[1]).values();
             long[] counts = arguments.length > 2 ? ((LongVector) arguments[2]).values() : null;
-            boolean[] nulls = RowKernels.mergeNulls(input, new LongVector(positions, RowKernels.mergeNulls(arguments[1], arguments[arguments.length - 1], rowCount)), rowCount);
+            boolean[] nulls = RowKernels.mergeNulls(
+                    input,
+                    new LongVector(
+                            positions, RowKernels.mergeNulls(arguments[1], arguments[arguments.length - 1], rowCount)),
+                    rowCount);
             int[] starts = new int[rowCount];
             int[] lengths = new int[rowCount];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -123,9 +159,15 @@ final class TextFunctions {
                 int start = input.starts()[rowIndex];
                 int end = start + input.lengths()[rowIndex];
                 long skipCount = Math.max(positions[rowIndex] - 1, 0);
-                long takeCount = counts == null ? Integer.MAX_VALUE : Math.max(positions[rowIndex] - 1 + counts[rowIndex] - skipCount, 0);
-                start = isText ? Utf8.skipCodePoints(input.data(), start, end, skipCount) : (int) Math.min(start + skipCount, end);
-                end = isText ? Utf8.skipCodePoints(input.data(), start, end, takeCount) : (int) Math.min(start + takeCount, end);
+                long takeCount = counts == null
+                        ? Integer.MAX_VALUE
+                        : Math.max(positions[rowIndex] - 1 + counts[rowIndex] - skipCount, 0);
+                start = isText
+                        ? Utf8.skipCodePoints(input.data(), start, end, skipCount)
+                        : (int) Math.min(start + skipCount, end);
+                end = isText
+                        ? Utf8.skipCodePoints(input.data(), start, end, takeCount)
+                        : (int) Math.min(start + takeCount, end);
                 starts[rowIndex] = start;
                 lengths[rowIndex] = end - start;
             }
@@ -143,13 +185,17 @@ final class TextFunctions {
             throw createNegativeLength();
         }
         long end = ArithmeticOperators.checkInteger(DataType.INTEGER, position + count);
-        return sliceText(row.getString(0), 0, position - 1) + row.getString(1) + sliceText(row.getString(0), end - 1, Long.MAX_VALUE);
+        return sliceText(row.getString(0), 0, position - 1)
+                + row.getString(1)
+                + sliceText(row.getString(0), end - 1, Long.MAX_VALUE);
     }
 
     /** Returns each row's arguments joined in a new array. */
     static BytesVector concatenateVectors(ColumnVector[] arguments, int rowCount) {
         boolean[] nulls = RowKernels.mergeNulls(arguments[0], arguments[arguments.length - 1], rowCount);
-        BytesVector[] inputs = Arrays.stream(arguments).map(argument -> Vectors.toBytes(argument, rowCount)).toArray(BytesVector[]::new);
+        BytesVector[] inputs = Arrays.stream(arguments)
+                .map(argument -> Vectors.toBytes(argument, rowCount))
+                .toArray(BytesVector[]::new);
         int[] starts = new int[rowCount];
         int[] lengths = new int[rowCount];
         long byteCount = 0;
@@ -164,7 +210,12 @@ final class TextFunctions {
         for (BytesVector input : inputs) {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 if (nulls == null || !nulls[rowIndex]) {
-                    System.arraycopy(input.data(), input.starts()[rowIndex], data, starts[rowIndex] + lengths[rowIndex], input.lengths()[rowIndex]);
+                    System.arraycopy(
+                            input.data(),
+                            input.starts()[rowIndex],
+                            data,
+                            starts[rowIndex] + lengths[rowIndex],
+                            input.lengths()[rowIndex]);
                     lengths[rowIndex] += input.lengths()[rowIndex];
                 }
             }
@@ -177,7 +228,8 @@ final class TextFunctions {
         byte[] data = copy.data();
         for (int index = 0; index < data.length; index++) {
             // The bit that tells the cases apart is flipped if both differences are negative.
-            data[index] = (byte) (data[index] ^ (((firstLetter - 1 - data[index]) & (data[index] - lastLetter - 1)) >> 8 & 0x20));
+            data[index] = (byte)
+                    (data[index] ^ (((firstLetter - 1 - data[index]) & (data[index] - lastLetter - 1)) >> 8 & 0x20));
         }
         return copy;
     }
@@ -200,11 +252,15 @@ final class TextFunctions {
     }
 
     static String castToText(Arguments row, int index) {
-        return (String) Objects.requireNonNull(Casts.convertValue(row.getType(index), DataType.TEXT, row.getValue(index), true, row.getContext()));
+        return (String) Objects.requireNonNull(
+                Casts.convertValue(row.getType(index), DataType.TEXT, row.getValue(index), true, row.getContext()));
     }
 
     private static String joinArguments(Arguments row, String separator, int firstIndex) {
-        return IntStream.range(firstIndex, row.getCount()).filter(index -> row.findValue(index) != null).mapToObj(row::formatValue).collect(Collectors.joining(separator));
+        return IntStream.range(firstIndex, row.getCount())
+                .filter(index -> row.findValue(index) != null)
+                .mapToObj(row::formatValue)
+                .collect(Collectors.joining(separator));
     }
 
     private static String repeatText(String text, long count) {
@@ -226,7 +282,9 @@ final class TextFunctions {
         String text = sliceText(row.getString(0), 0, row.getLong(1));
         String fill = row.getString(2, " ");
         long missingCount = row.getLong(1) - countCodePoints(text);
-        String padding = fill.isEmpty() ? "" : sliceText(repeatText(fill, Math.ceilDiv(missingCount, countCodePoints(fill))), 0, missingCount);
+        String padding = fill.isEmpty()
+                ? ""
+                : sliceText(repeatText(fill, Math.ceilDiv(missingCount, countCodePoints(fill))), 0, missingCount);
         return padsLeft ? padding + text : text + padding;
     }
 
@@ -260,7 +318,9 @@ final class TextFunctions {
     static List<String> splitText(String text, String separator) {
         List<String> parts = new ArrayList<>();
         int start = 0;
-        for (int end = separator.isEmpty() ? -1 : text.indexOf(separator); end >= 0; end = text.indexOf(separator, start)) {
+        for (int end = separator.isEmpty() ? -1 : text.indexOf(separator);
+                end >= 0;
+                end = text.indexOf(separator, start)) {
             parts.add(text.substring(start, end));
             start = end + separator.length();
         }
@@ -278,8 +338,12 @@ final class TextFunctions {
     }
 
     private static String createCharacter(int codePoint) {
-        if (codePoint <= 0 || codePoint > Character.MAX_CODE_POINT || Character.getType(codePoint) == Character.SURROGATE) {
-            throw new LivemirrorException(codePoint < 0 ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED, "character number " + codePoint + " is not valid in UTF-8 text");
+        if (codePoint <= 0
+                || codePoint > Character.MAX_CODE_POINT
+                || Character.getType(codePoint) == Character.SURROGATE) {
+            throw new LivemirrorException(
+                    codePoint < 0 ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "character number " + codePoint + " is not valid in UTF-8 text");
         }
         return Character.toString(codePoint);
     }
