@@ -41,7 +41,7 @@ public final class CatalogEditor {
 
     /** Adds a source on the least loaded nodes. */
     public SourceDefinition createSource(String name, boolean staged, @Nullable PostgresOrigin postgres) {
-        Placement placement = new PlacementPlanner(getCatalog()).placeNewSource();
+        Placement placement = InitialPlacement.choose(getCatalog());
         SourceDefinition source = new SourceDefinition(allocateId(), name, staged, false, placement, postgres);
         putSource(source);
         return source;

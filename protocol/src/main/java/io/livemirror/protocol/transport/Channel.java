@@ -11,5 +11,7 @@ public enum Channel {
     /** The per-node rows of system tables. */
     STATUS,
     /** Announcements of catalog versions. */
-    CATALOG
+    CATALOG,
+    /** The balancer's requests for load reports, and the reports. */
+    PLACEMENT
 }

@@ -1,0 +1,114 @@
+package io.livemirror.client.jsonl;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChangeLogReaderTest {
+    private static final TableSchema TABLE = new TableSchema(
+            1,
+            1,
+            "public",
+            "parcel",
+            List.of(
+                    new ColumnSchema(1, "id", DataType.INTEGER, false, null),
+                    new ColumnSchema(2, "weight", DataType.NUMERIC, true, null),
+                    new ColumnSchema(3, "details", DataType.JSONB, true, null)),
+            List.of(1));
+    private static final String CLEAN_LOG = """
+            {"op":"begin","sequence":1,"commit_timestamp":1799229600000123}
+            {"op":"insert","table":"parcel","row":{"id":7,"weight":0.10000000000000000001,"details":"{\\"a\\": [1]}"}}
+            {"op":"update","table":"parcel","key":{"id":7},"row":{"weight":null}}
+            {"op":"commit"}
+            """;
+
+    private final List<String> batches = new ArrayList<>();
+
+    @Test
+    void otherSpellingsGiveTheSameBatches() throws IOException {
+        List<String> expected = read(CLEAN_LOG);
+        assertThat(read("\uFEFF" + CLEAN_LOG.replace("\n", "\r\n\r\n").strip())).isEqualTo(expected);
+        assertThat(read("""
+                {"commit_timestamp":"2027-01-06T11:00:00.000123+01:00","sequence":"1","op":"BEGIN"}
+                {"row":{"ID":7.0,"details":{"a":[1]},"weight":"0.10000000000000000001"},"table":"public.Parcel","op":"Insert"}
+                {"op":"update","row":{"id":"7","weight":null},"table":"parcel"}
+                {"op":"commit"}
+                """)).isEqualTo(expected);
+        assertThat(read(CLEAN_LOG.replace("0.10000000000000000001", "0.1"))).isNotEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"op":"insert","table":"parcel","row":{"id":"x"}}           | line 6: table "parcel", column "id", value "x"
+            {"op":"insert","table":"parcel","row":{"id":3000000000}}    | column "id", value "3000000000"
+            {"op":"insert","table":"parcel","row":{"id":1.5}}           | column "id", value "1.5"
+            {"op":"insert","table":"parcel","row":{"id":null}}          | column "id": the value is null
+            {"op":"insert","table":"parcel","row":{"id":1,"id":2}}      | column "id": the column appears twice
+            {"op":"insert","table":"parcel","row":{"id":1,"size":2}}    | column "size": the column does not exist
+            {"op":"insert","table":"box","row":{"id":1}}                | table "box" does not exist
+            {"op":"delete","table":"parcel","key":{}}                   | column "id": the value is missing
+            {"op":"delete","table":"parcel"}                            | field "key" is missing
+            {"op":"upsert"}                                             | op "upsert" is unknown
+            {"op":"heartbeat","timestamp":1}                            | heartbeat is inside the transaction with sequence 2
+            {"op":"commit"                                              | line 6: invalid JSON
+            {"op":"truncate","table":"parcel"}                          | ends inside the transaction that begins on line 5
+            """)
+    void invalidRecordDiscardsOnlyItsTransaction(String line, String expectedMessage) throws IOException {
+        List<String> expected = read(CLEAN_LOG);
+        String log = CLEAN_LOG + "{\"op\":\"begin\",\"sequence\":2,\"commit_timestamp\":5}\n" + line + "\n";
+        assertThatThrownBy(() -> read(log))
+                .isInstanceOf(LivemirrorException.class)
+                .hasMessageContaining(expectedMessage);
+        assertThat(batches).isEqualTo(expected);
+    }
+
+    @Test
+    void corruptInputGivesOnlyClearErrors() throws IOException {
+        Random random = new Random(3);
+        int refusedCount = 0;
+        for (int iteration = 0; iteration < 20_000; iteration++) {
+            byte[] input = CLEAN_LOG.getBytes(UTF_8);
+            input[random.nextInt(input.length)] =
+                    random.nextBoolean() ? (byte) random.nextInt() : input[random.nextInt(input.length)];
+            try {
+                read(input);
+            } catch (LivemirrorException e) {
+                refusedCount++;
+            }
+        }
+        assertThat(refusedCount).isGreaterThan(10_000);
+    }
+
+    private List<String> read(String log) throws IOException {
+        return read(log.getBytes(UTF_8));
+    }
+
+    /** Returns the encoded batches of an input that never pauses. */
+    private List<String> read(byte[] log) throws IOException {
+        batches.clear();
+        ChangeBatchBuilder builder = new ChangeBatchBuilder(
+                0, (_, batch) -> batches.add(HexFormat.of().formatHex(batch)));
+        new ChangeLogReader(builder, () -> List.of(TABLE)).copyRecords(new ByteArrayInputStream(log) {
+            @Override
+            public synchronized int available() {
+                return 1;
+            }
+        });
+        return List.copyOf(batches);
+    }
+}

@@ -1,0 +1,179 @@
+package io.livemirror.cluster.placement;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.PlacementLoads;
+import io.livemirror.cluster.catalog.PlacementLoads.Role;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
+
+/**
+ * Plans one round of placement changes. A move takes two rounds, so that a source never has too few replicas: one adds a
+ * replica, and a later one, after it has caught up, removes the least suitable replica.
+ */
+final class MovePlanner {
+    /** The bound on the rate of moves: a node receives this many replicas, and more only once it has caught up. */
+    private static final int MAX_ARRIVAL_COUNT = 2;
+    /** Loads that differ by less than this fraction of the higher one are left alone. */
+    private static final double LOAD_TOLERANCE = 0.1;
+
+    private final Catalog catalog;
+    private final Set<Integer> settledNodeIds;
+    private final Set<Integer> lostNodeIds;
+    private final IntToDoubleFunction sourceWeights;
+    private final PlacementLoads loads;
+    private final List<Integer> eligibleNodeIds;
+    private final Map<Integer, Integer> arrivalCounts = new HashMap<>();
+
+    /** Creates a planner; a node is in {@code settledNodeIds} if all the replicas that the catalog gives it are current. */
+    MovePlanner(
+            Catalog catalog, Set<Integer> settledNodeIds, Set<Integer> lostNodeIds, IntToDoubleFunction sourceWeights) {
+        this.catalog = catalog;
+        this.settledNodeIds = settledNodeIds;
+        this.lostNodeIds = lostNodeIds;
+        this.sourceWeights = sourceWeights;
+        loads = new PlacementLoads(catalog, sourceWeights);
+        eligibleNodeIds = catalog.nodes().values().stream()
+                .filter(node -> !node.draining() && !lostNodeIds.contains(node.id()))
+                .map(NodeDefinition::id)
+                .toList();
+    }
+
+    /** Returns the sources whose placement changes. Balancing waits until nothing needs repair. */
+    List<SourceDefinition> planRound() {
+        List<SourceDefinition> changes = new ArrayList<>();
+        boolean isSettled = true;
+        for (SourceDefinition source : catalog.sources().values()) {
+            if (source.placement().logNodeIds().stream()
+                    .allMatch(id -> settledNodeIds.contains(id) || lostNodeIds.contains(id))) {
+                repairPlacement(source).map(source::withPlacement).ifPresent(changes::add);
+            } else {
+                isSettled = false;
+            }
+        }
+        if (isSettled && changes.isEmpty()) {
+            for (SourceDefinition source : catalog.sources().values()) {
+                balanceRole(source, Role.SERVING)
+                        .or(() -> balanceRole(source, Role.LOG))
+                        .or(() -> balanceRole(source, Role.LEADER))
+                        .map(source::withPlacement)
+                        .ifPresent(changes::add);
+            }
+        }
+        return changes;
+    }
+
+    private Optional<Placement> repairPlacement(SourceDefinition source) {
+        return addMissingReplica(source, Role.SERVING)
+                .or(() -> addMissingReplica(source, Role.LOG))
+                .or(() -> removeSurplusReplica(source, Role.SERVING))
+                .or(() -> removeSurplusReplica(source, Role.LOG))
+                .or(() -> addMissingReplica(source, Role.LEADER));
+    }
+
+    private Optional<Placement> addMissingReplica(SourceDefinition source, Role role) {
+        List<Integer> holderIds = role.getNodeIds(source.placement()).stream()
+                .filter(eligibleNodeIds::contains)
+                .toList();
+        if (holderIds.size() >= loads.getTargetCount(role)) {
+            return Optional.empty();
+        }
+        return listCandidates(source.placement(), role)
+                .min(loads.compareSuitability(role, holderIds))
+                .map(nodeId -> addReplica(source, role, nodeId));
+    }
+
+    private Optional<Placement> removeSurplusReplica(SourceDefinition source, Role role) {
+        Placement placement = source.placement();
+        List<Integer> holderIds = role.getNodeIds(placement);
+        if (holderIds.size() <= loads.getTargetCount(role)) {
+            return Optional.empty();
+        }
+        int leavingId = findLeavingNode(placement, role, holderIds).orElseThrow();
+        loads.addLoad(leavingId, role, -sourceWeights.applyAsDouble(source.id()));
+        List<Integer> remainingIds =
+                holderIds.stream().filter(nodeId -> nodeId != leavingId).toList();
+        if (role == Role.LOG) {
+            return Optional.of(new Placement(
+                    placement.initialNodeIds(),
+                    remainingIds,
+                    placement.servingNodeIds(),
+                    placement.preferredLeaderId()));
+        }
+        int leaderId = remainingIds.contains(placement.preferredLeaderId())
+                ? placement.preferredLeaderId()
+                : Collections.min(remainingIds, loads.compareSuitability(Role.LEADER, List.of()));
+        return Optional.of(new Placement(placement.initialNodeIds(), placement.logNodeIds(), remainingIds, leaderId));
+    }
+
+    /** Adds a replica if removing the least suitable one afterwards would spread the zones or the load better. */
+    private Optional<Placement> balanceRole(SourceDefinition source, Role role) {
+        List<Integer> holderIds = role.getNodeIds(source.placement());
+        double weight = sourceWeights.applyAsDouble(source.id());
+        return findLeavingNode(source.placement(), role, holderIds).flatMap(leavingId -> {
+            List<Integer> remainingIds = holderIds.stream()
+                    .filter(nodeId -> !nodeId.equals(leavingId))
+                    .toList();
+            return listCandidates(source.placement(), role)
+                    .min(loads.compareSuitability(role, remainingIds))
+                    .filter(arrivingId -> isImprovement(role, leavingId, arrivingId, remainingIds, weight))
+                    .map(arrivingId -> {
+                        loads.addLoad(leavingId, role, -weight);
+                        return addReplica(source, role, arrivingId);
+                    });
+        });
+    }
+
+    private boolean isImprovement(Role role, int leavingId, int arrivingId, List<Integer> remainingIds, double weight) {
+        long zoneGain = loads.countZonePeers(leavingId, remainingIds) - loads.countZonePeers(arrivingId, remainingIds);
+        return zoneGain == 0
+                ? loads.getLoad(arrivingId, role) + weight < (1 - LOAD_TOLERANCE) * loads.getLoad(leavingId, role)
+                : zoneGain > 0;
+    }
+
+    private Optional<Integer> findLeavingNode(Placement placement, Role role, List<Integer> holderIds) {
+        return holderIds.stream()
+                .filter(nodeId ->
+                        role != Role.LOG || !placement.servingNodeIds().contains(nodeId))
+                .max(Comparator.<Integer, Boolean>comparing(nodeId -> !eligibleNodeIds.contains(nodeId))
+                        .thenComparing(loads.compareSuitability(role, holderIds)));
+    }
+
+    private Stream<Integer> listCandidates(Placement placement, Role role) {
+        return eligibleNodeIds.stream()
+                .filter(nodeId -> settledNodeIds.contains(nodeId)
+                        && !role.getNodeIds(placement).contains(nodeId))
+                .filter(nodeId -> role == Role.LEADER
+                        ? placement.servingNodeIds().contains(nodeId)
+                        : arrivalCounts.getOrDefault(nodeId, 0) < MAX_ARRIVAL_COUNT);
+    }
+
+    private Placement addReplica(SourceDefinition source, Role role, int nodeId) {
+        Placement placement = source.placement();
+        loads.addLoad(nodeId, role, sourceWeights.applyAsDouble(source.id()));
+        if (role == Role.LEADER) {
+            return new Placement(
+                    placement.initialNodeIds(), placement.logNodeIds(), placement.servingNodeIds(), nodeId);
+        }
+        arrivalCounts.merge(nodeId, 1, Integer::sum);
+        return new Placement(
+                placement.initialNodeIds(),
+                appendAbsent(placement.logNodeIds(), nodeId),
+                role == Role.SERVING ? appendAbsent(placement.servingNodeIds(), nodeId) : placement.servingNodeIds(),
+                placement.preferredLeaderId());
+    }
+
+    private static List<Integer> appendAbsent(List<Integer> nodeIds, int nodeId) {
+        return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).distinct().toList();
+    }
+}

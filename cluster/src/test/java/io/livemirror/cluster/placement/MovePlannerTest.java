@@ -1,0 +1,162 @@
+package io.livemirror.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.PlacementLoads;
+import io.livemirror.cluster.catalog.PlacementLoads.Role;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
+import org.junit.jupiter.api.Test;
+
+class MovePlannerTest {
+    private Catalog catalog = Catalog.createInitial("test");
+    private final Set<Integer> lostNodeIds = new HashSet<>();
+    private IntToDoubleFunction weights = _ -> 1;
+
+    @Test
+    void newSourcesNeedNoMoves() {
+        addNodes(1, 3, 1);
+        addSources(48);
+        assertThat(listLoads(Role.LEADER)).containsOnly(16.0);
+        assertThat(listLoads(Role.SERVING)).containsOnly(32.0);
+        assertThat(converge()).isZero();
+    }
+
+    @Test
+    void addedNodesReceiveTheirShare() {
+        addNodes(1, 6, 1);
+        addSources(48);
+        addNodes(7, 9, 1);
+        assertThat(converge()).isPositive();
+        assertThat(listLoads(Role.SERVING)).allSatisfy(load -> assertThat(load).isBetween(9.0, 12.0));
+        assertThat(listLoads(Role.LOG)).allSatisfy(load -> assertThat(load).isBetween(14.0, 18.0));
+        assertThat(listLoads(Role.LEADER)).allSatisfy(load -> assertThat(load).isBetween(4.0, 7.0));
+    }
+
+    @Test
+    void singleNodeGrowsToThreeCopies() {
+        addNodes(1, 1, 1);
+        addSources(5);
+        addNodes(2, 3, 1);
+        converge();
+        assertThat(listLoads(Role.LOG)).containsOnly(5.0);
+    }
+
+    @Test
+    void drainingAndLostNodesEndEmpty() {
+        addNodes(1, 5, 1);
+        addSources(20);
+        edit(editor -> editor.putNode(catalog.nodes().get(1).withDraining(true)));
+        lostNodeIds.add(2);
+        converge();
+        assertThat(listLoads(Role.LOG)).containsExactly(0.0, 0.0, 20.0, 20.0, 20.0);
+    }
+
+    @Test
+    void lostNodeStaysInTheLogWithoutAReplacement() {
+        addNodes(1, 3, 1);
+        addSources(6);
+        lostNodeIds.add(3);
+        converge();
+        assertThat(listLoads(Role.LOG)).containsOnly(6.0);
+        assertThat(listLoads(Role.SERVING)).containsExactly(6.0, 6.0, 0.0);
+    }
+
+    @Test
+    void nothingIsRemovedWhileAReplicaCatchesUp() {
+        addNodes(1, 3, 1);
+        addSources(12);
+        addNodes(4, 4, 1);
+        List<SourceDefinition> firstRound = new MovePlanner(catalog, Set.of(1, 2, 3, 4), Set.of(), weights).planRound();
+        assertThat(firstRound).hasSize(2);
+        edit(editor -> firstRound.forEach(editor::putSource));
+        assertThat(new MovePlanner(catalog, Set.of(1, 2, 3), Set.of(), weights).planRound())
+                .isEmpty();
+    }
+
+    @Test
+    void randomClustersConvergeAcrossZones() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            catalog = Catalog.createInitial("test");
+            double[] sourceWeights = random.doubles(100, 1, 5).toArray();
+            weights = sourceId -> sourceWeights[sourceId];
+            int initialCount = 1 + random.nextInt(6);
+            addNodes(1, initialCount, 3);
+            addSources(1 + random.nextInt(40));
+            addNodes(initialCount + 1, initialCount + 2 + random.nextInt(6), 3);
+            converge();
+            for (SourceDefinition source : catalog.sources().values()) {
+                assertThat(source.placement().logNodeIds().stream()
+                                .map(id -> catalog.nodes().get(id).zone()))
+                        .as("zones with seed %d", seed)
+                        .hasSize(3)
+                        .doesNotHaveDuplicates();
+            }
+        }
+    }
+
+    /** Applies rounds until there is no change, checks each, and returns their count. */
+    private int converge() {
+        Set<Integer> settledNodeIds = new HashSet<>(catalog.nodes().keySet());
+        settledNodeIds.removeAll(lostNodeIds);
+        for (int round = 0; round < 500; round++) {
+            List<SourceDefinition> changes = new MovePlanner(catalog, settledNodeIds, lostNodeIds, weights).planRound();
+            if (changes.isEmpty()) {
+                return round;
+            }
+            for (SourceDefinition source : changes) {
+                Placement previous = catalog.sources().get(source.id()).placement();
+                Placement placement = source.placement();
+                assertThat(placement.logNodeIds()).containsAll(placement.servingNodeIds());
+                assertThat(placement.servingNodeIds()).contains(placement.preferredLeaderId());
+                assertThat(placement.logNodeIds())
+                        .hasSizeGreaterThanOrEqualTo(
+                                Math.min(3, previous.logNodeIds().size()));
+                assertThat(placement.servingNodeIds())
+                        .hasSizeGreaterThanOrEqualTo(
+                                Math.min(2, previous.servingNodeIds().size()));
+            }
+            edit(editor -> changes.forEach(editor::putSource));
+        }
+        throw new AssertionError("the placement does not converge");
+    }
+
+    private List<Double> listLoads(Role role) {
+        PlacementLoads loads = new PlacementLoads(catalog, weights);
+        return catalog.nodes().keySet().stream()
+                .map(nodeId -> loads.getLoad(nodeId, role))
+                .toList();
+    }
+
+    private void addNodes(int firstId, int lastId, int zoneCount) {
+        edit(editor -> {
+            for (int id = firstId; id <= lastId; id++) {
+                editor.putNode(new NodeDefinition(id, "localhost", 1, 2, 3, 4, "zone" + id % zoneCount, false));
+            }
+        });
+    }
+
+    private void addSources(int count) {
+        edit(editor -> {
+            for (int index = 0; index < count; index++) {
+                editor.createSource("source" + index, false, null);
+            }
+        });
+    }
+
+    private void edit(Consumer<CatalogEditor> change) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        change.accept(editor);
+        catalog = editor.build();
+    }
+}

@@ -1,0 +1,86 @@
+package io.livemirror.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TcpTransportTest {
+    private final List<InetSocketAddress> addresses = List.of(findAddress(), findAddress());
+    private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+
+    TcpTransportTest() throws IOException {}
+
+    @Test
+    void messagesArriveWholeAndInOrder() throws Exception {
+        try (TcpTransport first = start("cluster", 1);
+                TcpTransport _ = start("cluster", 2)) {
+            for (int index = 0; index < 300; index++) {
+                first.send(2, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index), ByteBuffer.allocate(index * 1000));
+            }
+            for (int index = 0; index < 300; index++) {
+                assertThat(received.take()).isEqualTo("1:" + index + ":" + index * 1000);
+            }
+        }
+    }
+
+    @Test
+    void senderLearnsOfAStoppedPeerAndReconnects() throws Exception {
+        try (TcpTransport first = start("cluster", 1)) {
+            first.send(2, Channel.LOG, ByteBuffer.allocate(4));
+            assertThat(disconnections.take()).isEqualTo(2);
+            try (TcpTransport _ = start("cluster", 2)) {
+                first.send(2, Channel.LOG, ByteBuffer.allocate(5));
+                assertThat(received.take()).isEqualTo("1:0:1");
+            }
+            assertThat(disconnections.take()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void nodeOfAnotherClusterIsRefused() throws Exception {
+        try (TcpTransport first = start("other", 1);
+                TcpTransport _ = start("cluster", 2)) {
+            first.send(2, Channel.LOG, ByteBuffer.allocate(4));
+            assertThat(disconnections.take()).isEqualTo(2);
+            assertThat(received.poll(0, TimeUnit.SECONDS)).isNull();
+        }
+    }
+
+    private TcpTransport start(String clusterId, int nodeId) throws IOException {
+        TcpTransport transport = new TcpTransport(
+                new PeerSettings(clusterId, nodeId, addresses.get(nodeId - 1), id -> addresses.get(id - 1), null, null),
+                1);
+        transport.register(Channel.LOG, new MessageReceiver() {
+            @Override
+            public void onMessage(int senderNodeId, ByteBuffer message) {
+                received.add(senderNodeId + ":" + message.getInt() + ":" + message.remaining());
+            }
+
+            @Override
+            public void onDisconnected(int peerId) {
+                if (nodeId == 1) {
+                    disconnections.add(peerId);
+                }
+            }
+        });
+        return transport;
+    }
+
+    private static InetSocketAddress findAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
+        }
+    }
+}
