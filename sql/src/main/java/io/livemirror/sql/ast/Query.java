@@ -57,6 +57,6 @@ public record Query(
         EXCEPT
     }
 
-    public record SetOperation(SetOperator operator, boolean all, Query left, Query right, int position)
-            implements Body {}
+    /** A chain of one set operator, which associates to the left. */
+    public record SetOperation(SetOperator operator, boolean all, List<Query> operands, int position) implements Body {}
 }

@@ -16,6 +16,7 @@ import io.livemirror.sql.ast.Query.SortItem;
 import io.livemirror.sql.ast.Query.ValuesBody;
 import io.livemirror.sql.ast.Query.With;
 import io.livemirror.sql.ast.WindowDefinition;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,7 +131,14 @@ final class QueryParser {
         tokens.increaseDepth();
         SetOperator operator = tokens.readEnum(SetOperator.class);
         boolean all = !tokens.accept("distinct") && tokens.accept("all");
-        return Query.of(new SetOperation(operator, all, left, rightParser.get(), position));
+        List<Query> operands = new ArrayList<>(List.of(left, rightParser.get()));
+        // Generated SQL chains thousands of unions, so they share one level of the tree.
+        while (operator == SetOperator.UNION && tokens.isAt("union") && tokens.isAt("union", "all") == all) {
+            tokens.expect("union");
+            tokens.acceptAny("all", "distinct");
+            operands.add(rightParser.get());
+        }
+        return Query.of(new SetOperation(operator, all, operands, position));
     }
 
     private Query parseTerm() {

@@ -8,6 +8,11 @@ public interface RelationLookup {
     @Nullable
     Relation findRelation(@Nullable String schemaName, String name);
 
+    /** Returns the lookup for the names in the definition of {@code view}, which must not depend on its reader. */
+    default RelationLookup getViewLookup(Relation.View view) {
+        return this;
+    }
+
     /** Returns recent statistics without blocking. */
     TableStatistics getStatistics(int tableId);
 

@@ -1,0 +1,135 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.CteScan;
+import io.livemirror.sql.logical.LogicalOperator.RecursiveUnion;
+import io.livemirror.sql.logical.LogicalOperator.SetKind;
+import io.livemirror.sql.logical.LogicalOperator.With;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Binds WITH clauses, including recursive ones. */
+final class CommonTableBinder {
+    private final BindingContext context;
+    private final QueryBinder queries;
+
+    CommonTableBinder(BindingContext context, QueryBinder queries) {
+        this.context = context;
+        this.queries = queries;
+    }
+
+    BoundQuery bindWith(Query.With with, Scope outerScope, Function<Scope, BoundQuery> bodyBinder) {
+        Scope scope = outerScope;
+        Set<String> names = new HashSet<>();
+        List<UnaryOperator<LogicalNode>> wrappers = new ArrayList<>();
+        for (Query.CommonTable table : with.tables()) {
+            if (!names.add(table.name())) {
+                throw BindingErrors.createError(
+                        SqlState.DUPLICATE_ALIAS,
+                        table.position(),
+                        "WITH query name \"" + table.name() + "\" specified more than once");
+            }
+            BoundQuery definition =
+                    with.recursive() ? bindRecursive(table, scope) : queries.bindQuery(table.query(), scope);
+            With operator = new With(
+                    context.allocator.allocateId(), NamedColumn.getValues(definition.columns()), table.materialized());
+            wrappers.add(body -> LogicalNode.of(operator, definition.plan(), body));
+            scope = scope.addCommonTable(table.name(), describeTable(operator.cteId(), table, definition));
+        }
+        BoundQuery body = bodyBinder.apply(scope);
+        LogicalNode plan = body.plan();
+        for (UnaryOperator<LogicalNode> wrapper : wrappers.reversed()) {
+            plan = wrapper.apply(plan);
+        }
+        return body.withPlan(plan);
+    }
+
+    private static Scope.CommonTable describeTable(int cteId, Query.CommonTable table, BoundQuery definition) {
+        return new Scope.CommonTable(
+                cteId, NamedColumn.renameColumns(table.name(), definition.columns(), table.columnNames()));
+    }
+
+    private BoundQuery bindRecursive(Query.CommonTable table, Scope scope) {
+        Query query = table.query();
+        if (!(query.body() instanceof Query.SetOperation union) || union.operator() != Query.SetOperator.UNION) {
+            return queries.bindQuery(query, scope);
+        }
+        Function<Scope, BoundQuery> unionBinder = unionScope -> bindUnion(table, union, unionScope);
+        return query.with() == null ? unionBinder.apply(scope) : bindWith(query.with(), scope, unionBinder);
+    }
+
+    private BoundQuery bindUnion(Query.CommonTable table, Query.SetOperation union, Scope scope) {
+        List<Query> initialOperands =
+                union.operands().subList(0, union.operands().size() - 1);
+        BoundQuery initial = queries.bindQuery(
+                initialOperands.size() == 1
+                        ? initialOperands.getFirst()
+                        : Query.of(new Query.SetOperation(
+                                union.operator(), union.all(), initialOperands, union.position())),
+                scope);
+        // The step can change a value's length or scale, so the columns have no modifiers.
+        List<ColumnReference> columns = NamedColumn.getValues(initial.columns()).stream()
+                .map(value -> context.allocator.allocateColumn(value.type().removeModifiers()))
+                .toList();
+        List<NamedColumn> outputs = QueryBinder.nameColumns(
+                initial.columns().stream().map(NamedColumn::name).toList(), columns);
+        int cteId = context.allocator.allocateId();
+        BoundQuery step = queries.bindQuery(
+                union.operands().getLast(),
+                scope.addCommonTable(
+                        table.name(), describeTable(cteId, table, new BoundQuery(initial.plan(), outputs))),
+                true);
+        long referenceCount = step.plan().listOperators().stream()
+                .filter(operator -> operator instanceof CteScan scan && scan.cteId() == cteId)
+                .count();
+        Query query = table.query();
+        if (referenceCount == 0) {
+            return queries.bindQuery(
+                    new Query(null, union, query.orderBy(), query.limit(), query.offset(), query.withTies()), scope);
+        }
+        if (referenceCount > 1) {
+            throw BindingErrors.createError(
+                    SqlState.INVALID_RECURSION,
+                    table.position(),
+                    "recursive reference to query \"" + table.name() + "\" must not appear more than once");
+        }
+        if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
+            throw LivemirrorException.createUnsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+        }
+        List<List<Expression>> inputValues = QueryBinder.getOperandValues(SetKind.UNION, List.of(initial, step));
+        checkStepTypes(table, columns, inputValues.getLast());
+        inputValues.replaceAll(values -> QueryBinder.coerceRow(values, columns));
+        return new BoundQuery(
+                LogicalNode.of(
+                        new RecursiveUnion(cteId, union.all(), columns, inputValues), initial.plan(), step.plan()),
+                outputs);
+    }
+
+    private static void checkStepTypes(
+            Query.CommonTable table, List<ColumnReference> columns, List<Expression> stepValues) {
+        for (int index = 0; index < columns.size(); index++) {
+            DataType initialType = columns.get(index).type();
+            DataType overallType = Coercions.findCommonType(
+                    "UNION", List.of(initialType, stepValues.get(index).type()));
+            if (overallType.kind() != initialType.kind()) {
+                throw BindingErrors.createError(
+                        SqlState.DATATYPE_MISMATCH,
+                        table.position(),
+                        "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall"
+                                .formatted(
+                                        table.name(), index + 1, initialType.formatName(), overallType.formatName()));
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeNames;
+import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.TypeName;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationLookup;
+import io.livemirror.sql.relation.TableStatistics;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the types and the constant expressions of statements that are not queries. */
+public final class ConstantBinder {
+    private static final RelationLookup NO_RELATIONS = new RelationLookup() {
+        @Override
+        public @Nullable Relation findRelation(@Nullable String schemaName, String name) {
+            return null;
+        }
+
+        @Override
+        public TableStatistics getStatistics(int tableId) {
+            return new TableStatistics(0, Map.of());
+        }
+
+        @Override
+        public int getSourceCount() {
+            return 0;
+        }
+    };
+
+    private ConstantBinder() {}
+
+    public static DataType resolveType(TypeName name) {
+        DataType type = BindingErrors.runAtPosition(
+                name.position(), () -> TypeNames.resolveType(name.name(), name.modifiers()));
+        return name.isArray() ? DataType.ofArray(type) : type;
+    }
+
+    /** Binds a column default or an argument of EXECUTE, and converts it to {@code type} as an assignment does. */
+    public static Expression bindConstant(ExpressionNode node, DataType type) {
+        BindingContext context = new BindingContext(NO_RELATIONS, List.of());
+        Expression value = new ExpressionBinder(context, Scope.EMPTY, Clause.CONSTANT).bindExpression(node);
+        if (!context.parameters.isEmpty()) {
+            throw BindingErrors.createError(
+                    SqlState.UNDEFINED_PARAMETER, node.position(), "a constant expression cannot have parameters");
+        }
+        return BindingErrors.runAtPosition(node.position(), () -> Coercions.coerceForAssignment(value, type));
+    }
+}

@@ -1,0 +1,325 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.TypeNames;
+import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.ExpressionNode.ArrayComparison;
+import io.livemirror.sql.ast.ExpressionNode.ArrayConstructor;
+import io.livemirror.sql.ast.ExpressionNode.Between;
+import io.livemirror.sql.ast.ExpressionNode.Case;
+import io.livemirror.sql.ast.ExpressionNode.Cast;
+import io.livemirror.sql.ast.ExpressionNode.Collate;
+import io.livemirror.sql.ast.ExpressionNode.ColumnName;
+import io.livemirror.sql.ast.ExpressionNode.Constant;
+import io.livemirror.sql.ast.ExpressionNode.FieldSelection;
+import io.livemirror.sql.ast.ExpressionNode.FunctionCall;
+import io.livemirror.sql.ast.ExpressionNode.InList;
+import io.livemirror.sql.ast.ExpressionNode.IsDistinct;
+import io.livemirror.sql.ast.ExpressionNode.IsTest;
+import io.livemirror.sql.ast.ExpressionNode.Logical;
+import io.livemirror.sql.ast.ExpressionNode.NamedArgument;
+import io.livemirror.sql.ast.ExpressionNode.Not;
+import io.livemirror.sql.ast.ExpressionNode.Operator;
+import io.livemirror.sql.ast.ExpressionNode.Parameter;
+import io.livemirror.sql.ast.ExpressionNode.Row;
+import io.livemirror.sql.ast.ExpressionNode.Slice;
+import io.livemirror.sql.ast.ExpressionNode.Star;
+import io.livemirror.sql.ast.ExpressionNode.Subquery;
+import io.livemirror.sql.ast.ExpressionNode.SubqueryComparison;
+import io.livemirror.sql.ast.ExpressionNode.Subscript;
+import io.livemirror.sql.ast.ExpressionNode.TestKind;
+import io.livemirror.sql.ast.ExpressionNode.ValueKeyword;
+import io.livemirror.sql.ast.ExpressionNode.WhenClause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the value expressions of one clause. */
+record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
+    private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
+
+    ExpressionBinder withClause(Clause newClause) {
+        return new ExpressionBinder(context, scope, newClause);
+    }
+
+    Expression bindExpression(ExpressionNode node) {
+        try {
+            Expression expression = bindNode(node);
+            context.parameters.inferFromOperands(expression);
+            return expression;
+        } catch (LivemirrorException exception) {
+            throw BindingErrors.addPosition(exception, node.position());
+        }
+    }
+
+    List<Expression> bindExpressions(List<ExpressionNode> nodes) {
+        List<Expression> expressions = new ArrayList<>();
+        for (ExpressionNode node : nodes) {
+            expressions.add(bindExpression(node));
+        }
+        return expressions;
+    }
+
+    Expression bindCondition(ExpressionNode node, String constructName) {
+        Expression condition = bindExpression(node);
+        return BindingErrors.runAtPosition(node.position(), () -> Coercions.coerceToBoolean(condition, constructName));
+    }
+
+    /** Binds an expression whose value may be a record. */
+    NamedColumn bindColumn(ExpressionNode node) {
+        return BindingErrors.runAtPosition(node.position(), () -> switch (node) {
+            case ColumnName name -> scope.resolveColumn(name.parts());
+            case Star star
+            when !star.qualifier().isEmpty() ->
+                new NamedColumn(
+                        star.qualifier().getLast(),
+                        Literal.ofNull(DataType.TEXT),
+                        scope.expandStar(star.qualifier()),
+                        false,
+                        () -> {});
+            case FunctionCall call
+            when ExpressionResolver.isSetReturning(call.name().name()) -> new FunctionBinder(this).bindSetColumn(call);
+            default -> NamedColumn.of(ColumnNames.ANONYMOUS, bindExpression(node));
+        });
+    }
+
+    List<NamedColumn> bindFields(ExpressionNode node) {
+        NamedColumn column = bindColumn(node);
+        if (column.fields().isEmpty()) {
+            throw BindingErrors.createError(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    node.position(),
+                    "type " + column.value().type().formatName() + " is not composite");
+        }
+        return column.fields();
+    }
+
+    private Expression bindNode(ExpressionNode node) {
+        return switch (node) {
+            case Constant constant -> bindConstant(constant);
+            case Parameter parameter -> context.parameters.bindParameter(parameter.number() - 1);
+            case ColumnName name -> scope.resolveColumn(name.parts()).getScalarValue();
+            case Operator operator -> bindOperator(operator);
+            case Logical logical -> bindLogical(logical);
+            case Not not -> new Expression.Not(bindCondition(not.operand(), "NOT"));
+            case IsTest test -> bindTest(test);
+            case IsDistinct distinct ->
+                RowComparisons.compareRows(
+                        ComparisonOperator.DISTINCT, bindRow(distinct.left()), bindRow(distinct.right()));
+            case Between between -> bindBetween(between);
+            case InList inList -> bindInList(inList);
+            case ArrayComparison comparison ->
+                ExpressionResolver.resolveArrayComparison(
+                        comparison.symbol(),
+                        bindExpression(comparison.operand()),
+                        bindExpression(comparison.array()),
+                        comparison.isAll());
+            case SubqueryComparison comparison -> new SubqueryBinder(this).bindComparison(comparison);
+            case Subquery subquery -> new SubqueryBinder(this).bindSubquery(subquery);
+            case Cast cast -> bindCast(cast);
+            case Collate collate -> bindCollate(collate);
+            case Case conditional -> bindCase(conditional);
+            case ArrayConstructor array -> ExpressionResolver.resolveArray(bindExpressions(array.elements()), null);
+            case Subscript subscript ->
+                ExpressionResolver.resolveSubscript(
+                        bindExpression(subscript.operand()), bindExpression(subscript.index()));
+            case Slice slice ->
+                ExpressionResolver.resolveFunction(
+                        "array_slice",
+                        List.of(
+                                bindExpression(slice.operand()),
+                                bindBound(slice.lower(), 1),
+                                bindBound(slice.upper(), Integer.MAX_VALUE)));
+            case FieldSelection selection -> bindField(selection);
+            case ValueKeyword keyword -> bindKeyword(keyword);
+            case FunctionCall call -> new FunctionBinder(this).bindCall(call);
+            case Star _, Row _ -> throw LivemirrorException.createUnsupported("a row value outside a comparison");
+            case NamedArgument argument ->
+                throw LivemirrorException.createUnsupported("the named argument \"" + argument.name() + "\"");
+        };
+    }
+
+    private static Expression bindConstant(Constant constant) {
+        return switch (constant.kind()) {
+            case NULL -> Literal.ofNull(DataType.UNKNOWN);
+            case BOOLEAN -> Literal.ofBoolean(constant.text().equals("true"));
+            case INTEGER, DECIMAL -> ExpressionResolver.resolveNumber(constant.text());
+            case STRING -> Literal.ofUnknown(constant.text());
+        };
+    }
+
+    /** Binds the fields of a row constructor, or any other expression as a row of one field. */
+    List<Expression> bindRow(ExpressionNode node) {
+        return node instanceof Row row ? bindExpressions(row.fields()) : List.of(bindExpression(node));
+    }
+
+    private Expression bindOperator(Operator operator) {
+        ExpressionNode left = operator.operands().getFirst();
+        if (operator.operands().size() == 1) {
+            return ExpressionResolver.resolvePrefixOperator(operator.symbol(), bindExpression(left));
+        }
+        ExpressionNode right = operator.operands().getLast();
+        ComparisonOperator comparison = ComparisonOperator.findBySymbol(operator.symbol());
+        if (comparison != null && left instanceof Row && right instanceof Row) {
+            return RowComparisons.compareRows(comparison, bindRow(left), bindRow(right));
+        }
+        return ExpressionResolver.resolveOperator(operator.symbol(), bindExpression(left), bindExpression(right));
+    }
+
+    private Expression bindLogical(Logical logical) {
+        List<Expression> operands = new ArrayList<>();
+        for (ExpressionNode operand : logical.operands()) {
+            operands.add(bindCondition(operand, logical.isAnd() ? "AND" : "OR"));
+        }
+        return logical.isAnd() ? new Expression.And(operands) : new Expression.Or(operands);
+    }
+
+    private Expression bindTest(IsTest test) {
+        UnaryOperator<Expression> negator = value -> test.negated() ? new Expression.Not(value) : value;
+        if (test.kind() == TestKind.NULL) {
+            List<Expression> fields = test.operand() instanceof Row
+                    ? bindRow(test.operand())
+                    : getFieldValues(bindColumn(test.operand()));
+            return Expressions.combineConjuncts(fields.stream()
+                    .map(field -> negator.apply(
+                            new Expression.IsNull(field instanceof Literal ? Coercions.resolveUnknown(field) : field)))
+                    .toList());
+        }
+        Expression operand = bindCondition(test.operand(), "IS " + (test.negated() ? "NOT " : "") + test.kind());
+        return negator.apply(
+                test.kind() == TestKind.UNKNOWN
+                        ? new Expression.IsNull(operand)
+                        : new Expression.Coalesce(
+                                List.of(
+                                        test.kind() == TestKind.TRUE ? operand : new Expression.Not(operand),
+                                        Literal.FALSE),
+                                DataType.BOOLEAN));
+    }
+
+    private static List<Expression> getFieldValues(NamedColumn column) {
+        return column.fields().isEmpty() ? List.of(column.value()) : NamedColumn.getValues(column.fields());
+    }
+
+    private Expression bindBetween(Between between) {
+        List<Expression> operand = bindRow(between.operand());
+        List<Expression> lower = bindRow(between.lower());
+        List<Expression> upper = bindRow(between.upper());
+        Expression range = createRangeTest(operand, lower, upper);
+        return between.symmetric() ? new Expression.Or(List.of(range, createRangeTest(operand, upper, lower))) : range;
+    }
+
+    private static Expression createRangeTest(
+            List<Expression> operand, List<Expression> minimum, List<Expression> maximum) {
+        return new Expression.And(List.of(
+                RowComparisons.compareRows(ComparisonOperator.GREATER_OR_EQUAL, operand, minimum),
+                RowComparisons.compareRows(ComparisonOperator.LESS_OR_EQUAL, operand, maximum)));
+    }
+
+    private Expression bindInList(InList inList) {
+        if (!(inList.operand() instanceof Row)) {
+            return ExpressionResolver.resolveInList(bindExpression(inList.operand()), bindExpressions(inList.values()));
+        }
+        List<Expression> operand = bindRow(inList.operand());
+        return new Expression.Or(inList.values().stream()
+                .map(value -> RowComparisons.compareRows(ComparisonOperator.EQUAL, operand, bindRow(value)))
+                .toList());
+    }
+
+    private Expression bindCast(Cast cast) {
+        DataType type = ConstantBinder.resolveType(cast.type());
+        if (cast.operand() instanceof ArrayConstructor array && type.kind() == TypeKind.ARRAY) {
+            List<Expression> elements = bindExpressions(array.elements()).stream()
+                    .map(element -> Coercions.castExplicitly(element, type.getElementType()))
+                    .toList();
+            return ExpressionResolver.resolveArray(elements, type.getElementType());
+        }
+        Expression operand = bindExpression(cast.operand());
+        // PostgreSQL reports an invalid literal at the literal, and an impossible cast at the cast.
+        return BindingErrors.runAtPosition(
+                operand.type().kind() == TypeKind.UNKNOWN ? cast.operand().position() : cast.position(),
+                () -> Coercions.castExplicitly(operand, type));
+    }
+
+    private Expression bindCollate(Collate collate) {
+        Expression operand = bindExpression(collate.operand());
+        if (!BYTE_ORDER_COLLATIONS.contains(collate.collation())) {
+            throw LivemirrorException.createUnsupported("collation \"" + collate.collation() + "\"");
+        }
+        TypeKind kind = Objects.requireNonNullElse(
+                operand.type().elementKind(), operand.type().kind());
+        if (!kind.isString() && kind != TypeKind.UNKNOWN) {
+            throw new LivemirrorException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "collations are not supported by type " + operand.type().formatName());
+        }
+        return operand;
+    }
+
+    private Expression bindCase(Case conditional) {
+        ExpressionBinder binder = withClause(new Clause(
+                clause.allowsSets() ? "CASE" : clause.name(), clause.selectCalls(), clause.allowsWindows(), false));
+        Expression operand = conditional.operand() == null
+                ? null
+                : Coercions.resolveUnknown(binder.bindExpression(conditional.operand()));
+        if (operand != null && conditional.clauses().size() > 1) {
+            RowComparisons.checkRepeatable(List.of(operand));
+        }
+        List<Expression.When> branches = new ArrayList<>();
+        for (WhenClause when : conditional.clauses()) {
+            Expression condition = operand == null
+                    ? binder.bindCondition(when.condition(), "CASE/WHEN")
+                    : ExpressionResolver.resolveOperator("=", operand, binder.bindExpression(when.condition()));
+            branches.add(new Expression.When(condition, binder.bindExpression(when.result())));
+        }
+        return ExpressionResolver.resolveCase(
+                branches, conditional.otherwise() == null ? null : binder.bindExpression(conditional.otherwise()));
+    }
+
+    private Expression bindBound(@Nullable ExpressionNode node, int defaultIndex) {
+        return node == null
+                ? Literal.ofLong(DataType.INTEGER, defaultIndex)
+                : Coercions.coerceForAssignment(bindExpression(node), DataType.INTEGER);
+    }
+
+    private Expression bindField(FieldSelection selection) {
+        if (selection.fieldName() == null) {
+            throw LivemirrorException.createUnsupported("row expansion with \"*\" outside the select list");
+        }
+        NamedColumn field = Scope.findColumn(bindFields(selection.operand()), selection.fieldName());
+        if (field == null) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "could not identify column \"" + selection.fieldName() + "\" in record data type");
+        }
+        return field.getScalarValue();
+    }
+
+    private static Expression bindKeyword(ValueKeyword keyword) {
+        String functionName = switch (keyword.keyword()) {
+            case "current_timestamp" -> "now";
+            case "user", "current_role" -> "current_user";
+            case "current_catalog" -> "current_database";
+            case "current_time" ->
+                throw LivemirrorException.createUnsupported("CURRENT_TIME, whose type is time with time zone,");
+            default -> keyword.keyword();
+        };
+        Expression value = ExpressionResolver.resolveFunction(functionName, List.of());
+        return keyword.precision() < 0
+                ? value
+                : Coercions.castExplicitly(
+                        value,
+                        TypeNames.resolveType(value.type().kind().getCatalogName(), List.of(keyword.precision())));
+    }
+}

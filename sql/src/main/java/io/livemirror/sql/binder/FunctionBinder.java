@@ -1,0 +1,231 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.aggregate.AggregateFunctions;
+import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.ExpressionNode.FunctionCall;
+import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.logical.AggregateInvocation;
+import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.LogicalOperator.Aggregate;
+import io.livemirror.sql.logical.LogicalOperator.TableFunction;
+import io.livemirror.sql.logical.OperatorRewriter;
+import io.livemirror.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Binds function calls, and sends aggregates and set-returning functions to their SELECT. */
+final class FunctionBinder {
+    private static final List<String> MAKE_INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    /** The aggregates whose result shows the order of their input. */
+    private static final Set<String> ORDER_SENSITIVE_AGGREGATES =
+            Set.of("array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg");
+
+    private static final Set<String> RECORD_CONVERTERS = Set.of("to_jsonb", "jsonb_agg");
+
+    private final ExpressionBinder binder;
+    private final BindingContext context;
+    private final Clause clause;
+
+    FunctionBinder(ExpressionBinder binder) {
+        this.binder = binder;
+        this.context = binder.context();
+        this.clause = binder.clause();
+    }
+
+    Expression bindCall(FunctionCall call) {
+        String name = call.name().name();
+        if (call.window() != null) {
+            return new WindowBinder(binder).bindCall(call, call.window());
+        } else if (WindowBinder.isWindowFunction(name)) {
+            throw call.withinGroup()
+                    ? LivemirrorException.createUnsupported("the hypothetical-set aggregate " + name)
+                    : new LivemirrorException(
+                            SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+        } else if (AggregateFunctions.isAggregate(name)) {
+            return addAggregate(call);
+        } else if (ExpressionResolver.isSetReturning(name)) {
+            return bindSetColumn(call).getScalarValue();
+        } else if (name.equals("grouping")) {
+            SelectCalls calls = getSelectCalls("grouping operations");
+            ColumnReference column = context.allocator.allocateColumn(DataType.INTEGER);
+            calls.groupingArguments.put(
+                    column, binder.withClause(Clause.ofScalar("GROUPING")).bindExpressions(call.arguments()));
+            return column;
+        }
+        return bindOrdinaryCall(call);
+    }
+
+    private Expression bindOrdinaryCall(FunctionCall call) {
+        Expression result = ExpressionResolver.resolveFunction(call.name().name(), bindArguments(call, binder));
+        if (call.star()
+                || call.distinct()
+                || call.filter() != null
+                || !call.orderBy().isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "*, DISTINCT, ORDER BY or FILTER specified, but "
+                            + call.name().name() + " is not an aggregate function");
+        }
+        return result;
+    }
+
+    Expression.Call bindSetCall(FunctionCall call) {
+        return (Expression.Call) bindOrdinaryCall(call);
+    }
+
+    NamedColumn bindSetColumn(FunctionCall call) {
+        SelectCalls calls = clause.selectCalls();
+        if (!clause.allowsSets() || calls == null) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause.name());
+        }
+        Expression.Call bound = bindSetCall(call);
+        TableFunction function = calls.setFunctions.computeIfAbsent(bound, _ -> {
+            TableFunction created = TableFunctionBinder.createFunction(bound, context.allocator);
+            context.pendingOperators.addOperator(created.columns(), created, null);
+            return created;
+        });
+        return NamedColumn.ofFields(call.name().name(), TableFunctionBinder.nameResults(function));
+    }
+
+    private static List<Expression> bindArguments(FunctionCall call, ExpressionBinder argumentBinder) {
+        String name = call.name().name();
+        if (name.equals("make_interval")) {
+            return bindIntervalArguments(call, argumentBinder);
+        }
+        if (!RECORD_CONVERTERS.contains(name) || call.arguments().size() != 1) {
+            return argumentBinder.bindExpressions(call.arguments());
+        }
+        NamedColumn argument = argumentBinder.bindColumn(call.arguments().getFirst());
+        if (argument.fields().isEmpty()) {
+            return List.of(argument.value());
+        }
+        return List.of(ExpressionResolver.resolveFunction(
+                "jsonb_build_object",
+                argument.fields().stream()
+                        .flatMap(field -> Stream.of(Literal.ofText(field.name()), field.getScalarValue()))
+                        .toList()));
+    }
+
+    private static List<Expression> bindIntervalArguments(FunctionCall call, ExpressionBinder argumentBinder) {
+        List<Expression> arguments = new ArrayList<>(Collections.nCopies(
+                Math.max(MAKE_INTERVAL_PARAMETERS.size(), call.arguments().size()),
+                Literal.ofLong(DataType.INTEGER, 0)));
+        for (int index = 0; index < call.arguments().size(); index++) {
+            ExpressionNode node = call.arguments().get(index);
+            if (!(node instanceof ExpressionNode.NamedArgument named)) {
+                arguments.set(index, argumentBinder.bindExpression(node));
+            } else if (MAKE_INTERVAL_PARAMETERS.contains(named.name())) {
+                arguments.set(
+                        MAKE_INTERVAL_PARAMETERS.indexOf(named.name()), argumentBinder.bindExpression(named.value()));
+            } else {
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "function make_interval has no parameter \"" + named.name() + "\"");
+            }
+        }
+        return arguments;
+    }
+
+    private SelectCalls getSelectCalls(String callKind) {
+        SelectCalls calls = clause.selectCalls();
+        if (calls == null) {
+            throw new LivemirrorException(SqlState.GROUPING_ERROR, callKind + " are not allowed in " + clause.name());
+        }
+        return calls;
+    }
+
+    private Expression addAggregate(FunctionCall call) {
+        SelectCalls calls = getSelectCalls("aggregate functions");
+        AggregateInvocation invocation =
+                bindAggregate(call, binder.withClause(Clause.ofScalar("the arguments of an aggregate")));
+        ColumnSet columns = context.pendingOperators.findInputColumns(
+                OperatorRewriter.getExpressions(new Aggregate(List.of(), List.of(invocation))));
+        if (!columns.intersects(calls.input.getOutputColumns())
+                && !columns.isEmpty()
+                && invocation.arguments().stream().noneMatch(context.pendingOperators::hasPendingColumn)) {
+            throw LivemirrorException.createUnsupported("an aggregate that reads only columns of an outer query");
+        }
+        if (invocation.orderKeys().isEmpty() && ORDER_SENSITIVE_AGGREGATES.contains(invocation.name())) {
+            // PostgreSQL feeds these in the order of a sorted subquery, or in sorted order with DISTINCT.
+            List<OrderKey> keys = invocation.isDistinct()
+                    ? List.of(OrderKey.createAscending(invocation.arguments().getFirst()))
+                    : calls.input.findOrdering();
+            invocation = new AggregateInvocation(
+                    invocation.column(),
+                    invocation.name(),
+                    invocation.arguments(),
+                    invocation.isDistinct(),
+                    invocation.filter(),
+                    keys);
+        }
+        return calls.addAggregate(invocation);
+    }
+
+    /** Binds the call of an aggregate, which may have an OVER clause. */
+    static AggregateInvocation bindAggregate(FunctionCall call, ExpressionBinder argumentBinder) {
+        String name = call.name().name();
+        if (call.withinGroup() != AggregateFunctions.isOrderedSet(name)) {
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    call.withinGroup()
+                            ? name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+                            : "WITHIN GROUP is required for ordered-set aggregate " + name);
+        }
+        if (name.equals("count") && !call.star() && call.arguments().isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+        }
+        List<OrderKey> orderKeys = bindSortItems(call.orderBy(), argumentBinder);
+        List<Expression> arguments = new ArrayList<>(call.withinGroup() ? OrderKey.getValues(orderKeys) : List.of());
+        arguments.addAll(bindArguments(call, argumentBinder));
+        if (call.distinct() && !arguments.containsAll(OrderKey.getValues(orderKeys))) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        }
+        List<DataType> types = AggregateFunctions.resolveArgumentTypes(
+                name, arguments.stream().map(Expression::type).toList());
+        for (int index = 0; index < arguments.size(); index++) {
+            Expression argument =
+                    Coercions.resolveUnknown(Coercions.coerceArgument(arguments.get(index), types.get(index)));
+            arguments.set(index, call.distinct() ? BindingErrors.checkComparable(argument) : argument);
+        }
+        if (call.withinGroup()) {
+            orderKeys = List.of(orderKeys.getFirst().withValue(arguments.getFirst()));
+        }
+        Expression filter = call.filter() == null
+                ? null
+                : argumentBinder.withClause(Clause.ofScalar("FILTER")).bindCondition(call.filter(), "FILTER");
+        DataType resultType = AggregateFunctions.getResultType(
+                name, arguments.stream().map(Expression::type).toList());
+        return new AggregateInvocation(
+                argumentBinder.context().allocator.allocateColumn(resultType),
+                name,
+                List.copyOf(arguments),
+                call.distinct(),
+                filter,
+                orderKeys);
+    }
+
+    static List<OrderKey> bindSortItems(List<Query.SortItem> items, ExpressionBinder keyBinder) {
+        return items.stream()
+                .map(item -> new OrderKey(
+                        BindingErrors.checkComparable(keyBinder.bindExpression(item.expression())),
+                        item.descending(),
+                        item.nullsFirst()))
+                .toList();
+    }
+}

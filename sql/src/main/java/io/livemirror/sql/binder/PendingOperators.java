@@ -1,0 +1,172 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Expression.Comparison;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
+import io.livemirror.sql.logical.LogicalOperator.Join;
+import io.livemirror.sql.logical.LogicalOperator.Sort;
+import io.livemirror.sql.logical.LogicalOperator.TableFunction;
+import io.livemirror.sql.logical.LogicalOperator.Window;
+import io.livemirror.sql.logical.OperatorRewriter;
+import io.livemirror.sql.logical.OrderKey;
+import io.livemirror.sql.logical.WindowInvocation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subqueries, window functions and set-returning functions that expressions refer to as columns. Each is added to
+ * a plan just below the first operator that reads its result.
+ */
+final class PendingOperators {
+    /** An operator whose first input is not known yet. */
+    private record Entry(LogicalOperator operator, @Nullable LogicalNode subquery) {
+        ColumnSet getUsedColumns() {
+            ColumnSet columns = ColumnSet.of(OperatorRewriter.getExpressions(operator));
+            return subquery == null
+                    ? columns
+                    : columns.subtract(subquery.getOutputColumns()).unite(subquery.getFreeColumns());
+        }
+    }
+
+    private final ColumnAllocator allocator;
+    private final Map<Integer, Entry> entriesByColumnId = new HashMap<>();
+
+    PendingOperators(ColumnAllocator allocator) {
+        this.allocator = allocator;
+    }
+
+    void addOperator(List<ColumnReference> results, LogicalOperator operator, @Nullable LogicalNode subquery) {
+        Entry entry = new Entry(operator, subquery);
+        results.forEach(column -> entriesByColumnId.put(column.index(), entry));
+    }
+
+    boolean isPending(ColumnReference column) {
+        return entriesByColumnId.containsKey(column.index());
+    }
+
+    boolean hasPendingColumn(Expression expression) {
+        return ColumnSet.of(expression).getIds().stream().anyMatch(entriesByColumnId::containsKey);
+    }
+
+    boolean hasWindow(Expression expression) {
+        return ColumnSet.of(expression).getIds().stream()
+                .map(entriesByColumnId::get)
+                .anyMatch(entry -> entry != null && entry.operator instanceof Window);
+    }
+
+    /** Returns the columns that {@code expressions} read, with each pending column replaced by those that it needs. */
+    ColumnSet findInputColumns(List<Expression> expressions) {
+        return findInputColumns(ColumnSet.of(expressions));
+    }
+
+    private ColumnSet findInputColumns(ColumnSet columns) {
+        ColumnSet result = columns;
+        for (int id : columns.getIds()) {
+            Entry entry = entriesByColumnId.get(id);
+            if (entry != null) {
+                result = result.unite(findInputColumns(entry.getUsedColumns()));
+            }
+        }
+        return result;
+    }
+
+    /** Rewrites the expressions of the operator that computes {@code column}, and those of its subquery. */
+    void rewriteOperator(
+            ColumnReference column, UnaryOperator<Expression> operandMapper, UnaryOperator<Expression> subqueryMapper) {
+        Entry entry = Objects.requireNonNull(entriesByColumnId.get(column.index()));
+        Entry rewritten = new Entry(
+                OperatorRewriter.mapExpressions(entry.operator, operandMapper),
+                entry.subquery == null ? null : entry.subquery.rewriteExpressions(subqueryMapper));
+        entriesByColumnId.put(column.index(), rewritten);
+        OperatorRewriter.getDefinedColumns(entry.operator)
+                .forEach(defined -> entriesByColumnId.put(defined.index(), rewritten));
+    }
+
+    /** Adds to {@code plan} the pending operators that {@code expressions} need. */
+    LogicalNode attachOperators(LogicalNode plan, List<Expression> expressions) {
+        List<TableFunction> functions = new ArrayList<>();
+        return attachFunctions(attachColumns(plan, ColumnSet.of(expressions), functions), functions);
+    }
+
+    /** Defers set-returning functions to {@code functions}, because they multiply the rows that windows would see. */
+    private LogicalNode attachColumns(LogicalNode input, ColumnSet columns, List<TableFunction> functions) {
+        LogicalNode plan = input;
+        for (int id : columns.getIds()) {
+            Entry entry = entriesByColumnId.remove(id);
+            if (entry == null) {
+                continue;
+            }
+            OperatorRewriter.getDefinedColumns(entry.operator)
+                    .forEach(defined -> entriesByColumnId.remove(defined.index()));
+            List<TableFunction> nestedFunctions = new ArrayList<>();
+            plan = attachFunctions(attachColumns(plan, entry.getUsedColumns(), nestedFunctions), nestedFunctions);
+            if (entry.operator instanceof TableFunction function) {
+                functions.add(function);
+            } else if (entry.subquery != null) {
+                plan = LogicalNode.of(entry.operator, plan, entry.subquery);
+            } else {
+                plan = attachWindow(plan, (Window) entry.operator);
+            }
+        }
+        return plan;
+    }
+
+    /** Merges {@code window} into a lower one that sorts the same way, if that one's input has its operands. */
+    private static LogicalNode attachWindow(LogicalNode plan, Window window) {
+        ColumnSet operands =
+                ColumnSet.of(OperatorRewriter.getExpressions(window)).intersect(plan.getOutputColumns());
+        if (plan.getOperator() instanceof Window lower
+                && plan.getInput().getOutputColumns().containsAll(operands)) {
+            if (!lower.partitionKeys().equals(window.partitionKeys())
+                    || !lower.orderKeys().equals(window.orderKeys())) {
+                return plan.withInputs(attachWindow(plan.getInput(), window));
+            }
+            List<WindowInvocation> calls = Stream.concat(lower.calls().stream(), window.calls().stream())
+                    .toList();
+            return LogicalNode.of(new Window(window.partitionKeys(), window.orderKeys(), calls), plan.getInput());
+        }
+        return LogicalNode.of(window, plan);
+    }
+
+    private LogicalNode attachFunctions(LogicalNode plan, List<TableFunction> functions) {
+        if (functions.size() <= 1) {
+            return functions.isEmpty() ? plan : LogicalNode.of(functions.getFirst(), plan);
+        }
+        BoundQuery rows = pairFunctionRows(functions);
+        return LogicalNode.of(new Join(JoinType.INNER, List.of()), plan, rows.plan());
+    }
+
+    /** Pairs the rows of {@code functions} by ordinal, padded with nulls. The result's one column is the ordinal. */
+    BoundQuery pairFunctionRows(List<TableFunction> functions) {
+        LogicalNode plan = LogicalNode.of(functions.getFirst(), LogicalNode.createEmptyRow());
+        Expression ordinal = Objects.requireNonNull(functions.getFirst().ordinality());
+        for (TableFunction function : functions.subList(1, functions.size())) {
+            Expression nextOrdinal = Objects.requireNonNull(function.ordinality());
+            Join join =
+                    new Join(JoinType.FULL, List.of(new Comparison(ComparisonOperator.EQUAL, ordinal, nextOrdinal)));
+            Assignment merged =
+                    allocator.createAssignment(new Expression.Coalesce(List.of(ordinal, nextOrdinal), DataType.BIGINT));
+            plan = LogicalNode.of(join, plan, LogicalNode.of(function, LogicalNode.createEmptyRow()))
+                    .addColumns(List.of(merged));
+            ordinal = merged.column();
+        }
+        if (functions.size() > 1) {
+            plan = LogicalNode.of(new Sort(List.of(OrderKey.createAscending(ordinal))), plan);
+        }
+        return new BoundQuery(plan, List.of(NamedColumn.of("ordinality", ordinal)));
+    }
+}

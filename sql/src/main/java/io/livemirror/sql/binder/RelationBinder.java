@@ -1,0 +1,130 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.sql.ast.FromItem;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.binder.FromBinder.BoundFrom;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.CteScan;
+import io.livemirror.sql.logical.LogicalOperator.Scan;
+import io.livemirror.sql.logical.LogicalOperator.VirtualScan;
+import io.livemirror.sql.parser.SqlParser;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationRead;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Binds a name in a FROM clause to a WITH query, a table or a view, and records what the query reads of it. */
+final class RelationBinder {
+    private static final String SOURCE_COLUMN_NAME = "_source";
+
+    private final BindingContext context;
+
+    RelationBinder(BindingContext context) {
+        this.context = context;
+    }
+
+    BoundFrom bindTable(FromItem.Table table, Scope scope) {
+        QualifiedName name = table.name();
+        Scope.CommonTable commonTable = name.schemaName() == null ? scope.findCommonTable(name.name()) : null;
+        if (commonTable != null) {
+            List<NamedColumn> columns = commonTable.columns().stream()
+                    .map(column -> createColumn(column.name(), column.value().type()))
+                    .toList();
+            return BoundFrom.of(
+                    new BoundQuery(LogicalNode.of(new CteScan(commonTable.cteId(), getReferences(columns))), columns),
+                    null,
+                    name.name(),
+                    table.alias());
+        }
+        Relation relation = context.getLookup().findRelation(name.schemaName(), name.name());
+        if (relation == null) {
+            throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+        }
+        Set<String> readColumnNames = new LinkedHashSet<>();
+        context.reads.add(
+                new RelationRead(relation, Collections.unmodifiableSet(readColumnNames), !context.openViews.isEmpty()));
+        BoundQuery query = switch (relation) {
+            case Relation.MirroredTable mirroredTable -> bindMirroredTable(mirroredTable);
+            case Relation.VirtualTable virtualTable -> bindVirtualTable(virtualTable);
+            case Relation.View view -> bindView(view, name.position());
+        };
+        List<NamedColumn> columns = query.columns().stream()
+                .map(column -> new NamedColumn(
+                        column.name(),
+                        column.value(),
+                        column.fields(),
+                        column.isHidden(),
+                        () -> readColumnNames.add(column.name())))
+                .toList();
+        String schemaName = switch (relation) {
+            case Relation.MirroredTable mirroredTable -> mirroredTable.schema().schemaName();
+            case Relation.VirtualTable virtualTable -> virtualTable.schemaName();
+            case Relation.View view -> view.schemaName();
+        };
+        return BoundFrom.of(new BoundQuery(query.plan(), columns), schemaName, name.name(), table.alias());
+    }
+
+    private BoundQuery bindMirroredTable(Relation.MirroredTable table) {
+        TableSchema schema = table.schema();
+        List<NamedColumn> columns = new ArrayList<>();
+        schema.columns().forEach(column -> columns.add(createColumn(column.name(), column.type())));
+        columns.add(new NamedColumn(
+                SOURCE_COLUMN_NAME, context.allocator.allocateColumn(DataType.TEXT), List.of(), true, () -> {}));
+        Scan scan = new Scan(table, context.getLookup().getStatistics(schema.id()), getReferences(columns));
+        List<ColumnReference> primaryKey = scan.findColumns(schema.keyColumnIds());
+        if (!primaryKey.isEmpty()) {
+            scan.columns()
+                    .subList(0, schema.columns().size())
+                    .forEach(column -> context.primaryKeys.put(column.index(), primaryKey));
+        }
+        return new BoundQuery(LogicalNode.of(scan), columns);
+    }
+
+    private BoundQuery bindVirtualTable(Relation.VirtualTable table) {
+        List<NamedColumn> columns = table.columns().stream()
+                .map(column -> createColumn(column.name(), column.type()))
+                .toList();
+        return new BoundQuery(
+                LogicalNode.of(new VirtualScan(table.schemaName() + "." + table.name(), getReferences(columns))),
+                columns);
+    }
+
+    private BoundQuery bindView(Relation.View view, int position) {
+        if (context.openViews.contains(view)) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_RECURSION, "infinite recursion detected in view \"" + view.name() + "\"");
+        }
+        context.openViews.addLast(view);
+        try {
+            BoundQuery query = new QueryBinder(context)
+                    .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);
+            return new BoundQuery(
+                    query.plan(), NamedColumn.renameColumns(view.name(), query.columns(), view.columnNames()));
+        } catch (LivemirrorException exception) {
+            // The error's own position is in the view's text, which the client does not have.
+            throw new LivemirrorException(
+                    exception.getSqlState(),
+                    exception.getMessage() + " (in view \"" + view.name() + "\")",
+                    position,
+                    exception);
+        } finally {
+            context.openViews.removeLast();
+        }
+    }
+
+    private NamedColumn createColumn(String name, DataType type) {
+        return NamedColumn.of(name, context.allocator.allocateColumn(type));
+    }
+
+    private static List<ColumnReference> getReferences(List<NamedColumn> columns) {
+        return columns.stream().map(column -> (ColumnReference) column.value()).toList();
+    }
+}

@@ -1,0 +1,125 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Literal;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that one level of a query can see.
+ *
+ * @param ranges the FROM items that can qualify a column name
+ * @param columns the columns of unqualified names, in the order of {@code *}
+ */
+record Scope(
+        @Nullable Scope parent, List<Range> ranges, List<NamedColumn> columns, Map<String, CommonTable> commonTables) {
+    static final Scope EMPTY = new Scope(null, List.of(), List.of(), Map.of());
+
+    /** A FROM item. {@code schemaName} is set only for a relation without an alias. */
+    record Range(@Nullable String schemaName, String name, List<NamedColumn> columns) {}
+
+    /** A WITH query. Only the names and types of {@code columns} matter. */
+    record CommonTable(int cteId, List<NamedColumn> columns) {}
+
+    Scope createChild(List<Range> childRanges, List<NamedColumn> childColumns) {
+        return new Scope(this, childRanges, childColumns, Map.of());
+    }
+
+    Scope addCommonTable(String name, CommonTable table) {
+        return new Scope(this, List.of(), List.of(), Map.of(name, table));
+    }
+
+    @Nullable
+    CommonTable findCommonTable(String name) {
+        CommonTable table = commonTables.get(name);
+        return table != null || parent == null ? table : parent.findCommonTable(name);
+    }
+
+    /** Resolves a column name. The name of a FROM item resolves to a record of its columns. */
+    NamedColumn resolveColumn(List<String> parts) {
+        String name = parts.getLast();
+        if (parts.size() > 1) {
+            NamedColumn column = findColumn(resolveRange(parts.subList(0, parts.size() - 1)).columns, name);
+            if (column == null) {
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_COLUMN, "column " + String.join(".", parts) + " does not exist");
+            }
+            return column.readColumn();
+        }
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            NamedColumn column = findColumn(scope.columns, name);
+            if (column != null) {
+                return column.readColumn();
+            }
+        }
+        if (findRange(parts) != null) {
+            List<NamedColumn> fields = expandStar(parts);
+            return new NamedColumn(name, Literal.ofNull(DataType.TEXT), fields, false, () -> {});
+        }
+        throw new LivemirrorException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+    }
+
+    List<NamedColumn> expandStar(List<String> qualifier) {
+        return (qualifier.isEmpty() ? columns : resolveRange(qualifier).columns)
+                .stream()
+                        .filter(column -> !column.isHidden())
+                        .map(NamedColumn::readColumn)
+                        .toList();
+    }
+
+    /** Returns the name by which this level refers to {@code value}, for error messages. */
+    String formatColumnName(Expression value) {
+        for (Range range : ranges) {
+            for (NamedColumn column : range.columns) {
+                if (column.value().equals(value)) {
+                    return range.name + "." + column.name();
+                }
+            }
+        }
+        return columns.stream()
+                .filter(column -> column.value().equals(value))
+                .map(NamedColumn::name)
+                .findFirst()
+                .orElse(ColumnNames.ANONYMOUS);
+    }
+
+    static @Nullable NamedColumn findColumn(List<NamedColumn> candidates, String name) {
+        NamedColumn match = null;
+        for (NamedColumn column : candidates) {
+            if (column.name().equals(name)) {
+                if (match != null) {
+                    throw new LivemirrorException(
+                            SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+                }
+                match = column;
+            }
+        }
+        return match;
+    }
+
+    private Range resolveRange(List<String> qualifier) {
+        Range range = findRange(qualifier);
+        if (range == null) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+        }
+        return range;
+    }
+
+    private @Nullable Range findRange(List<String> qualifier) {
+        String schemaName = qualifier.size() > 1 ? qualifier.get(qualifier.size() - 2) : null;
+        List<Range> matches = ranges.stream()
+                .filter(range -> range.name.equals(qualifier.getLast())
+                        && (schemaName == null || schemaName.equals(range.schemaName)))
+                .toList();
+        if (matches.size() > 1) {
+            throw new LivemirrorException(
+                    SqlState.AMBIGUOUS_ALIAS, "table reference \"" + qualifier.getLast() + "\" is ambiguous");
+        }
+        return !matches.isEmpty() ? matches.getFirst() : parent == null ? null : parent.findRange(qualifier);
+    }
+}

@@ -1,0 +1,178 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
+import io.livemirror.sql.logical.LogicalOperator.Sort;
+import io.livemirror.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Binds one SELECT with its ORDER BY clause, in the order in which SQL evaluates its clauses. */
+final class SelectBinder {
+    private final BindingContext context;
+    private final Query.SelectBody select;
+    private final Scope scope;
+    private LogicalNode plan;
+    private List<NamedColumn> outputs = List.of();
+    private List<OrderKey> orderKeys = List.of();
+    private List<Expression> distinctKeys = List.of();
+
+    SelectBinder(BindingContext context, Query.SelectBody select, Scope outerScope) {
+        this.context = context;
+        this.select = select;
+        FromBinder.BoundFrom from = new FromBinder(context).bindItems(select.from(), outerScope);
+        this.scope = outerScope.createChild(from.ranges(), from.columns());
+        this.plan = from.plan();
+    }
+
+    BoundQuery bindSelect(List<Query.SortItem> orderBy, boolean keepsUnknown) {
+        SelectCalls calls = new SelectCalls(plan, select);
+        ExpressionBinder outputBinder = new ExpressionBinder(context, scope, new Clause("SELECT", calls, true, true));
+        outputs = bindItems(outputBinder);
+        if (select.where() != null) {
+            addFilter(new ExpressionBinder(context, scope, Clause.ofScalar("WHERE"))
+                    .bindCondition(select.where(), "WHERE"));
+        }
+        Expression having = select.having() == null
+                ? Literal.TRUE
+                : new ExpressionBinder(context, scope, new Clause("HAVING", calls, false, false))
+                        .bindCondition(select.having(), "HAVING");
+        OutputReferences references = new OutputReferences(outputs, outputBinder);
+        orderKeys = references.bindSortItems(orderBy);
+        distinctKeys = select.distinctOn().stream()
+                .map(node -> references.bindKey(node, "DISTINCT ON", List.of()))
+                .toList();
+        if (select.groupBy() != null
+                || select.having() != null
+                || !calls.getAggregateColumns().isEmpty()) {
+            GroupingBinder grouping = new GroupingBinder(context, scope, calls);
+            grouping.bindKeys(select.groupBy(), references);
+            mapValues(grouping::replaceKeys);
+            having = grouping.replaceKeys(having);
+            plan = grouping.addAggregate(plan);
+            addFilter(having);
+        }
+        materializeValues(keepsUnknown && !select.distinct());
+        addDistinctAndSort();
+        return new BoundQuery(plan, outputs);
+    }
+
+    private List<NamedColumn> bindItems(ExpressionBinder binder) {
+        List<NamedColumn> columns = new ArrayList<>();
+        for (Query.SelectItem item : select.items()) {
+            switch (item.expression()) {
+                case ExpressionNode.Star star -> {
+                    if (star.qualifier().isEmpty() && select.from().isEmpty()) {
+                        throw BindingErrors.createError(
+                                SqlState.SYNTAX_ERROR,
+                                star.position(),
+                                "SELECT * with no tables specified is not valid");
+                    }
+                    columns.addAll(
+                            BindingErrors.runAtPosition(star.position(), () -> scope.expandStar(star.qualifier())));
+                }
+                case ExpressionNode.FieldSelection selection
+                when selection.fieldName() == null -> columns.addAll(binder.bindFields(selection.operand()));
+                case ExpressionNode node ->
+                    columns.add(binder.bindColumn(node)
+                            .withName(
+                                    item.alias() != null
+                                            ? item.alias()
+                                            : ColumnNames.deriveName(node, context.subqueryNames)));
+            }
+        }
+        return columns;
+    }
+
+    private void addFilter(Expression predicate) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
+        plan = context.pendingOperators.attachOperators(plan, conjuncts).addFilter(conjuncts);
+    }
+
+    private void mapValues(UnaryOperator<Expression> mapper) {
+        outputs = outputs.stream().map(column -> column.mapValues(mapper)).toList();
+        orderKeys = orderKeys.stream()
+                .map(key -> key.withValue(mapper.apply(key.value())))
+                .toList();
+        distinctKeys = distinctKeys.stream().map(mapper).toList();
+    }
+
+    /** Turns every output, sort key and DISTINCT ON key into a column of the plan. */
+    private void materializeValues(boolean keepsUnknown) {
+        List<Expression> values = new ArrayList<>();
+        mapValues(value -> {
+            values.add(value);
+            return value;
+        });
+        plan = context.pendingOperators.attachOperators(plan, values);
+        List<Assignment> assignments = new ArrayList<>();
+        UnaryOperator<Expression> materializer =
+                value -> keepsUnknown && value.type().kind() == TypeKind.UNKNOWN
+                        ? value
+                        : context.materializeValue(Coercions.resolveUnknown(value), plan, assignments);
+        // A key that equals a volatile output must have that output's value instead of evaluating it again.
+        Map<Expression, Expression> outputColumns = new HashMap<>();
+        outputs = outputs.stream()
+                .map(column -> column.mapValues(value -> {
+                    Expression materialized = materializer.apply(value);
+                    outputColumns.putIfAbsent(value, materialized);
+                    return materialized;
+                }))
+                .toList();
+        orderKeys = orderKeys.stream()
+                .map(key -> key.withValue(outputColumns.computeIfAbsent(key.value(), materializer)))
+                .toList();
+        distinctKeys = distinctKeys.stream()
+                .map(key -> outputColumns.computeIfAbsent(key, materializer))
+                .toList();
+        plan = plan.addColumns(assignments);
+    }
+
+    private void addDistinctAndSort() {
+        List<Expression> orderValues = OrderKey.getValues(orderKeys);
+        if (select.distinct()) {
+            List<Expression> values = NamedColumn.getValues(outputs);
+            if (!values.containsAll(orderValues)) {
+                throw new LivemirrorException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            }
+            values.forEach(BindingErrors::checkComparable);
+            plan = QueryBinder.removeDuplicates(
+                    plan, values.stream().map(ColumnReference.class::cast).toList());
+        }
+        List<OrderKey> sortKeys = new ArrayList<>(orderKeys);
+        List<Expression> leadingValues =
+                orderValues.stream().takeWhile(distinctKeys::contains).toList();
+        for (Expression key : distinctKeys) {
+            if (!leadingValues.contains(key)) {
+                if (leadingValues.size() < orderValues.size()) {
+                    throw new LivemirrorException(
+                            SqlState.INVALID_COLUMN_REFERENCE,
+                            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+                }
+                sortKeys.add(OrderKey.createAscending(key));
+            }
+        }
+        if (!sortKeys.isEmpty()) {
+            plan = LogicalNode.of(new Sort(sortKeys), plan);
+        }
+        if (!distinctKeys.isEmpty()) {
+            plan = LogicalNode.of(new DistinctOn(distinctKeys), plan);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.SetReturningCall;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.FromItem;
+import io.livemirror.sql.binder.FromBinder.BoundFrom;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Join;
+import io.livemirror.sql.logical.LogicalOperator.TableFunction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Binds the functions of a FROM clause. */
+final class TableFunctionBinder {
+    private final BindingContext context;
+    private final ExpressionBinder binder;
+
+    TableFunctionBinder(BindingContext context, Scope scope) {
+        this.context = context;
+        this.binder = new ExpressionBinder(context, scope, Clause.ofScalar("functions in FROM"));
+    }
+
+    static TableFunction createFunction(Expression.Call call, ColumnAllocator allocator) {
+        return new TableFunction(
+                call,
+                SetReturningCall.getColumns(call).stream()
+                        .map(column -> allocator.allocateColumn(column.type()))
+                        .toList(),
+                allocator.allocateColumn(DataType.BIGINT));
+    }
+
+    static List<NamedColumn> nameResults(TableFunction function) {
+        return QueryBinder.nameColumns(
+                SetReturningCall.getColumns((Expression.Call) function.call()).stream()
+                        .map(column -> column.name())
+                        .toList(),
+                function.columns());
+    }
+
+    BoundFrom bindFunctions(FromItem.Functions item) {
+        List<ExpressionNode> nodes =
+                item.calls().stream().flatMap(TableFunctionBinder::expandUnnest).toList();
+        String name = ColumnNames.deriveName(nodes.getFirst(), context.subqueryNames);
+        String scalarName =
+                item.alias() != null && nodes.size() == 1 ? item.alias().name() : name;
+        if (nodes.size() == 1 && !isSetReturning(nodes.getFirst())) {
+            return BoundFrom.of(
+                    bindScalar(nodes.getFirst(), scalarName, item.withOrdinality()), null, name, item.alias());
+        }
+        List<TableFunction> functions = new ArrayList<>();
+        List<NamedColumn> columns = new ArrayList<>();
+        for (ExpressionNode node : nodes) {
+            if (!isSetReturning(node)) {
+                throw LivemirrorException.createUnsupported("a scalar function in ROWS FROM");
+            }
+            Expression.Call call = BindingErrors.runAtPosition(
+                    node.position(), () -> new FunctionBinder(binder).bindSetCall((ExpressionNode.FunctionCall) node));
+            functions.add(createFunction(call, context.allocator));
+            List<NamedColumn> results = nameResults(functions.getLast());
+            // Only a result without a name of its own takes the alias.
+            boolean takesAlias = results.size() == 1
+                    && nodes.size() == 1
+                    && results.getFirst().name().equals(name);
+            columns.addAll(takesAlias ? List.of(results.getFirst().withName(scalarName)) : results);
+        }
+        BoundQuery rows = context.pendingOperators.pairFunctionRows(functions);
+        if (item.withOrdinality()) {
+            columns.addAll(rows.columns());
+        }
+        LogicalNode arguments = context.pendingOperators.attachOperators(
+                LogicalNode.createEmptyRow(),
+                functions.stream().map(TableFunction::call).toList());
+        LogicalNode plan = arguments.isEmptyRow()
+                ? rows.plan()
+                : LogicalNode.of(new Join(JoinType.INNER, List.of()), arguments, rows.plan());
+        return BoundFrom.of(new BoundQuery(plan, columns), null, name, item.alias());
+    }
+
+    private BoundQuery bindScalar(ExpressionNode node, String name, boolean withOrdinality) {
+        List<Assignment> assignments = List.of(
+                context.allocator.createAssignment(Coercions.resolveUnknown(binder.bindExpression(node))),
+                context.allocator.createAssignment(Literal.ofLong(DataType.BIGINT, 1)));
+        LogicalNode plan = context.pendingOperators
+                .attachOperators(LogicalNode.createEmptyRow(), Assignment.getValues(assignments))
+                .addColumns(assignments);
+        return new BoundQuery(
+                plan,
+                QueryBinder.nameColumns(List.of(name, "ordinality"), Assignment.getColumns(assignments))
+                        .subList(0, withOrdinality ? 2 : 1));
+    }
+
+    private static boolean isSetReturning(ExpressionNode node) {
+        return node instanceof ExpressionNode.FunctionCall call
+                && ExpressionResolver.isSetReturning(call.name().name());
+    }
+
+    /** In FROM, {@code unnest(a, b)} means {@code ROWS FROM (unnest(a), unnest(b))}. */
+    private static Stream<ExpressionNode> expandUnnest(ExpressionNode node) {
+        if (node instanceof ExpressionNode.FunctionCall call
+                && call.name().name().equals("unnest")
+                && call.arguments().size() > 1) {
+            return call.arguments().stream()
+                    .map(argument -> ExpressionNode.FunctionCall.of("unnest", List.of(argument), call.position()));
+        }
+        return Stream.of(node);
+    }
+}

@@ -1,0 +1,225 @@
+package io.livemirror.sql.distribution;
+
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.logical.AggregateInvocation;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Aggregate;
+import io.livemirror.sql.logical.LogicalOperator.Broadcast;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
+import io.livemirror.sql.logical.LogicalOperator.CteScan;
+import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
+import io.livemirror.sql.logical.LogicalOperator.Filter;
+import io.livemirror.sql.logical.LogicalOperator.Gather;
+import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
+import io.livemirror.sql.logical.LogicalOperator.Join;
+import io.livemirror.sql.logical.LogicalOperator.Limit;
+import io.livemirror.sql.logical.LogicalOperator.Scan;
+import io.livemirror.sql.logical.LogicalOperator.SetKind;
+import io.livemirror.sql.logical.LogicalOperator.SetOperation;
+import io.livemirror.sql.logical.LogicalOperator.Sort;
+import io.livemirror.sql.logical.LogicalOperator.TableFunction;
+import io.livemirror.sql.logical.LogicalOperator.TopN;
+import io.livemirror.sql.logical.LogicalOperator.Window;
+import io.livemirror.sql.logical.LogicalOperator.With;
+import io.livemirror.sql.logical.OperatorRewriter;
+import io.livemirror.sql.optimizer.CardinalityEstimator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Inserts Gather and Broadcast operators. An operator stays beside the data while each source's rows can be processed
+ * without the others', and is otherwise split into a part that reduces them there and a part on the gateway.
+ */
+public final class Distributor {
+    /** A broadcast row crosses the network once to the gateway and once to each of several nodes. */
+    private static final double BROADCAST_COST_RATIO = 3;
+
+    private static final double MAX_SMALL_ROW_COUNT = 10_000;
+
+    private final CardinalityEstimator estimator = new CardinalityEstimator();
+    private final boolean hasSingleSource;
+
+    public Distributor(int sourceCount) {
+        hasSingleSource = sourceCount == 1;
+    }
+
+    /** Returns a plan whose output is on the gateway. */
+    public LogicalNode distributePlan(LogicalNode plan) {
+        return gatherRows(placeNode(plan));
+    }
+
+    private LogicalNode gatherRows(Placement placement) {
+        if (!placement.isDistributed()) {
+            return placement.plan();
+        }
+        Set<String> sourceNames = placement.sourceNames();
+        return LogicalNode.of(
+                new Gather(sourceNames == null ? null : List.copyOf(sourceNames), hasSingleSource), placement.plan());
+    }
+
+    private Placement placeNode(LogicalNode node) {
+        if (node.getOperator() instanceof Filter filter
+                && filter.conjuncts().stream().anyMatch(ExpressionProperties::requiresSession)) {
+            Map<Boolean, List<Expression>> conjuncts = filter.conjuncts().stream()
+                    .collect(Collectors.partitioningBy(ExpressionProperties::requiresSession));
+            return Placement.ofGateway(
+                    distributePlan(node.getInput().addFilter(conjuncts.getOrDefault(false, List.of())))
+                            .addFilter(conjuncts.getOrDefault(true, List.of())));
+        } else if (OperatorRewriter.getExpressions(node.getOperator()).stream()
+                .anyMatch(ExpressionProperties::requiresSession)) {
+            return placeOnGateway(node);
+        }
+        return switch (node.getOperator()) {
+            case Scan scan -> new Placement(node, true, SourceKey.findKeys(scan), null);
+            case Filter filter ->
+                placeWithInput(node, placeNode(node.getInput())).restrictSources(filter.conjuncts());
+            case Compute _, TableFunction _, GroupingSets _ -> placeWithInput(node, placeNode(node.getInput()));
+            case Aggregate aggregate -> placeAggregate(aggregate, placeNode(node.getInput()));
+            case Window window -> {
+                Placement input = placeNode(node.getInput());
+                yield placeWithInput(
+                        node,
+                        isGroupedBySource(input, window.partitionKeys())
+                                ? input
+                                : Placement.ofGateway(gatherRows(input)));
+            }
+            case Limit limit -> placeLimit(limit, node.getInput());
+            case DistinctOn distinct
+            when node.getInput().getOperator() instanceof Sort sort ->
+                placeReduction(
+                        node.getInput().getInput(), input -> LogicalNode.of(distinct, LogicalNode.of(sort, input)));
+            case Join join when !node.isDependentJoin() -> placeJoin(join, node.getInput(), node.getSecondInput());
+            case SetOperation operation ->
+                placeSetOperation(
+                        operation,
+                        node.getInputs().stream().map(this::placeNode).toList());
+            case With with -> {
+                estimator.recordCommonTable(with, node.getInput());
+                yield placeOnGateway(node);
+            }
+            default -> placeOnGateway(node);
+        };
+    }
+
+    private Placement placeOnGateway(LogicalNode node) {
+        return Placement.ofGateway(node.mapInputs(this::distributePlan));
+    }
+
+    private static Placement placeWithInput(LogicalNode node, Placement input) {
+        return input.withPlan(node.withInputs(input.plan()));
+    }
+
+    private boolean isGroupedBySource(Placement input, List<Expression> groupKeys) {
+        return !input.isDistributed()
+                || hasSingleSource
+                || input.sourceKeys().stream().anyMatch(key -> key.isCoveredBy(groupKeys));
+    }
+
+    private Placement placeAggregate(Aggregate aggregate, Placement input) {
+        List<Expression> keys = Assignment.getValues(aggregate.keys());
+        if (isGroupedBySource(input, keys)) {
+            LogicalNode plan = LogicalNode.of(aggregate, input.plan());
+            return new Placement(
+                    plan,
+                    input.isDistributed(),
+                    selectVisibleKeys(input.sourceKeys().stream(), plan),
+                    hasSingleSource ? null : input.sourceNames());
+        }
+        boolean isTwoPhase = aggregate.calls().stream().allMatch(AggregateInvocation::isSplittable);
+        return Placement.ofGateway(
+                LogicalNode.of(new Aggregate(aggregate.keys(), aggregate.calls(), isTwoPhase), gatherRows(input)));
+    }
+
+    private static List<SourceKey> selectVisibleKeys(Stream<SourceKey> keys, LogicalNode plan) {
+        return keys.filter(key -> key.columns().stream().allMatch(plan.getOutputColumns()::contains))
+                .toList();
+    }
+
+    private Placement placeLimit(Limit limit, LogicalNode input) {
+        Expression count = limit.limit();
+        if (count != null
+                && limit.tieKeys().isEmpty()
+                && input.getOperator() instanceof Sort sort
+                && sort.keys().stream().noneMatch(key -> ExpressionProperties.requiresSession(key.value()))
+                && OperatorRewriter.getExpressions(limit).stream().noneMatch(ExpressionProperties::isVolatile)) {
+            TopN topN = new TopN(sort.keys(), count, limit.offset());
+            return Placement.ofGateway(LogicalNode.of(
+                    limit,
+                    placeReduction(input.getInput(), rows -> LogicalNode.of(topN, rows))
+                            .plan()));
+        }
+        return limit.offset() == null && count != null && !ExpressionProperties.isVolatile(count)
+                ? placeReduction(input, rows -> LogicalNode.of(limit, rows))
+                : Placement.ofGateway(LogicalNode.of(limit, distributePlan(input)));
+    }
+
+    /** Applies an idempotent {@code reduction} beside the data, and again to the gathered rows. */
+    private Placement placeReduction(LogicalNode input, UnaryOperator<LogicalNode> reduction) {
+        Placement rows = placeNode(input);
+        return Placement.ofGateway(reduction.apply(
+                rows.isDistributed() ? gatherRows(rows.withPlan(reduction.apply(rows.plan()))) : rows.plan()));
+    }
+
+    private Placement placeSetOperation(SetOperation operation, List<Placement> inputs) {
+        if ((operation.kind() == SetKind.UNION || hasSingleSource)
+                && inputs.stream().allMatch(Placement::isDistributed)) {
+            return Placement.ofDistributed(
+                    new LogicalNode(
+                            operation, inputs.stream().map(Placement::plan).toList()),
+                    List.of(),
+                    inputs);
+        }
+        return Placement.ofGateway(
+                new LogicalNode(operation, inputs.stream().map(this::gatherRows).toList()));
+    }
+
+    private Placement placeJoin(Join join, LogicalNode leftInput, LogicalNode rightInput) {
+        Placement left = placeNode(leftInput);
+        Placement right = placeNode(rightInput);
+        boolean isJoinedOnSource = left.sourceKeys().stream()
+                .anyMatch(leftKey -> right.sourceKeys().stream()
+                        .anyMatch(rightKey -> leftKey.isJoinedTo(rightKey, join.conjuncts())));
+        if (left.isDistributed() && right.isDistributed() && (hasSingleSource || isJoinedOnSource)) {
+            LogicalNode plan = LogicalNode.of(
+                    new Join(join.type(), join.conjuncts(), join.membershipTests(), join.mark(), !hasSingleSource),
+                    left.plan(),
+                    right.plan());
+            boolean padsLeft = join.type() == JoinType.RIGHT || join.type() == JoinType.FULL;
+            boolean padsRight =
+                    join.type() == JoinType.LEFT || join.type() == JoinType.FULL || join.type() == JoinType.SINGLE;
+            Stream<SourceKey> keys = Stream.concat(
+                    left.sourceKeys().stream().map(key -> padsLeft ? key.allowNulls() : key),
+                    right.sourceKeys().stream().map(key -> padsRight ? key.allowNulls() : key));
+            return Placement.ofDistributed(plan, selectVisibleKeys(keys, plan), List.of(left, right));
+        }
+        // Every fragment has all broadcast rows, so none can tell which of them have no match.
+        boolean preservesRight = join.type() == JoinType.RIGHT
+                || join.type() == JoinType.FULL
+                || !join.type().hasLeftColumns();
+        if (left.isDistributed()
+                && !preservesRight
+                && !readsCommonTable(rightInput)
+                && isBroadcastCheaper(leftInput, rightInput)) {
+            return left.withPlan(LogicalNode.of(join, left.plan(), LogicalNode.of(new Broadcast(), gatherRows(right))));
+        }
+        return Placement.ofGateway(LogicalNode.of(join, gatherRows(left), gatherRows(right)));
+    }
+
+    private boolean isBroadcastCheaper(LogicalNode probe, LogicalNode build) {
+        double buildRowCount = estimator.estimateRowCount(build);
+        // Statistics lag behind a load, so a small estimate for the probe side is no reason to gather it.
+        return buildRowCount <= MAX_SMALL_ROW_COUNT
+                || buildRowCount * BROADCAST_COST_RATIO <= estimator.estimateRowCount(probe);
+    }
+
+    private static boolean readsCommonTable(LogicalNode plan) {
+        return plan.listOperators().stream().anyMatch(CteScan.class::isInstance);
+    }
+}

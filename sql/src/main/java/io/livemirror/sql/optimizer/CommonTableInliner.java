@@ -1,0 +1,101 @@
+package io.livemirror.sql.optimizer;
+
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
+import io.livemirror.sql.logical.LogicalOperator.CteScan;
+import io.livemirror.sql.logical.LogicalOperator.Filter;
+import io.livemirror.sql.logical.LogicalOperator.Join;
+import io.livemirror.sql.logical.LogicalOperator.Scan;
+import io.livemirror.sql.logical.LogicalOperator.SetOperation;
+import io.livemirror.sql.logical.LogicalOperator.With;
+import io.livemirror.sql.logical.OperatorRewriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * Replaces the scans of a WITH query by its definition, so that predicates reach its tables and it runs beside the
+ * data. A definition that aggregates and is read several times is computed once instead.
+ */
+record CommonTableInliner(ColumnAllocator allocator) {
+    /** Chained definitions that each read the previous one twice would otherwise grow exponentially. */
+    private static final int MAX_COPIED_OPERATOR_COUNT = 32;
+
+    LogicalNode inlineCommonTables(LogicalNode plan) {
+        LogicalNode node = plan.mapInputs(this::inlineCommonTables);
+        if (!(node.getOperator() instanceof With with)) {
+            return node;
+        }
+        LogicalNode definition = node.getInput();
+        long scanCount = node.getSecondInput().listOperators().stream()
+                .filter(operator -> isScanOf(operator, with))
+                .count();
+        boolean isRepeatable = definition.listExpressions().stream().noneMatch(ExpressionProperties::isVolatile);
+        if (scanCount > 0
+                && (!isRepeatable
+                        || Boolean.TRUE.equals(with.materialized())
+                        || (scanCount > 1 && !isCopyable(definition)))) {
+            return node;
+        }
+        return node.getSecondInput()
+                .rewriteBottomUp(each -> isScanOf(each.getOperator(), with)
+                        ? substituteDefinition((CteScan) each.getOperator(), with, definition, scanCount > 1)
+                        : each);
+    }
+
+    private static boolean isScanOf(LogicalOperator operator, With with) {
+        return operator instanceof CteScan scan && scan.cteId() == with.cteId();
+    }
+
+    private static boolean isCopyable(LogicalNode definition) {
+        List<LogicalOperator> operators = definition.listOperators();
+        return operators.size() <= MAX_COPIED_OPERATOR_COUNT
+                && operators.stream()
+                        .allMatch(operator -> operator instanceof Scan
+                                || operator instanceof Filter
+                                || operator instanceof Compute
+                                || operator instanceof Join
+                                || operator instanceof SetOperation);
+    }
+
+    private LogicalNode substituteDefinition(CteScan scan, With with, LogicalNode definition, boolean needsCopy) {
+        Map<ColumnReference, ColumnReference> renamedColumns = new HashMap<>();
+        if (needsCopy) {
+            definition
+                    .listOperators()
+                    .forEach(operator -> OperatorRewriter.getDefinedColumns(operator)
+                            .forEach(column -> renamedColumns.computeIfAbsent(
+                                    column, _ -> allocator.allocateColumn(column.type()))));
+        }
+        // The definition's outputs take the scan's ids, so that no operator separates its joins from the reader's.
+        List<Assignment> duplicates = new ArrayList<>();
+        for (int index = 0; index < with.values().size(); index++) {
+            int firstIndex = with.values().indexOf(with.values().get(index));
+            if (firstIndex == index) {
+                renamedColumns.put(
+                        (ColumnReference) with.values().get(index),
+                        scan.columns().get(index));
+            } else {
+                duplicates.add(
+                        new Assignment(scan.columns().get(index), scan.columns().get(firstIndex)));
+            }
+        }
+        UnaryOperator<ColumnReference> renamer = column -> renamedColumns.getOrDefault(column, column);
+        OperatorRewriter rewriter = new OperatorRewriter(
+                expression -> Expressions.rewriteBottomUp(
+                        expression, each -> each instanceof ColumnReference column ? renamer.apply(column) : each),
+                renamer);
+        return definition
+                .rewriteBottomUp(
+                        each -> new LogicalNode(rewriter.rewriteOperator(each.getOperator()), each.getInputs()))
+                .addColumns(duplicates);
+    }
+}

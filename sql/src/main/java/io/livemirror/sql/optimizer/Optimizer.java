@@ -1,0 +1,21 @@
+package io.livemirror.sql.optimizer;
+
+import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.LogicalNode;
+
+/** Runs the logical rewrites in order. */
+public final class Optimizer {
+    private Optimizer() {}
+
+    /** Returns a plan that has the rows, the order and the {@code outputs} of {@code boundPlan}. */
+    public static LogicalNode optimizePlan(LogicalNode boundPlan, ColumnSet outputs, ColumnAllocator allocator) {
+        LogicalNode plan = new CommonTableInliner(allocator).inlineCommonTables(boundPlan);
+        // Pruning comes first so that a constant that fails, in a column that nothing reads, is never evaluated.
+        plan = ExpressionSimplifier.simplifyPlan(ColumnPruner.prunePlan(plan, outputs));
+        plan = new Decorrelator(allocator).decorrelatePlan(plan);
+        plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
+        plan = new DistinctAggregateRewriter(allocator).rewritePlan(ColumnPruner.prunePlan(plan, outputs));
+        return new JoinReorderer(new CardinalityEstimator()).reorderJoins(plan);
+    }
+}

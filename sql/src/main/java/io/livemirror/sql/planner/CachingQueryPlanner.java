@@ -1,0 +1,87 @@
+package io.livemirror.sql.planner;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.binder.NamedColumn;
+import io.livemirror.sql.binder.StatementBinder;
+import io.livemirror.sql.distribution.Distributor;
+import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.optimizer.Optimizer;
+import io.livemirror.sql.physical.PhysicalPlanner;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationLookup;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the plans of recent statements, and reuses one while the catalog still gives the answers that it was planned from. */
+public final class CachingQueryPlanner implements QueryPlanner {
+    private record Key(String statementText, List<DataType> parameterTypes) {}
+
+    private record Entry(PlannedQuery query, PlanDependencies dependencies) {}
+
+    /** Bounds memory: the size of a plan is roughly proportional to the length of its text. */
+    private static final int MAX_TOTAL_TEXT_LENGTH = 1 << 20;
+
+    private static final int MAX_ENTRY_COUNT = 1024;
+
+    /** In order of last use. */
+    private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(MAX_ENTRY_COUNT, 0.75f, true);
+
+    private int totalTextLength;
+
+    @Override
+    public PlannedQuery planQuery(
+            String statementText, Statement.Select select, List<DataType> parameterTypes, RelationLookup lookup) {
+        Key key = new Key(statementText, List.copyOf(parameterTypes));
+        Entry entry = findEntry(key);
+        if (entry == null || !entry.dependencies.isCurrent(lookup)) {
+            PlanDependencies dependencies = new PlanDependencies();
+            entry = new Entry(
+                    createPlan(select.query(), key.parameterTypes, dependencies.wrapLookup(lookup)), dependencies);
+            addEntry(key, entry);
+        }
+        return entry.query;
+    }
+
+    private static PlannedQuery createPlan(Query query, List<DataType> parameterTypes, RelationLookup lookup) {
+        try {
+            StatementBinder.BoundStatement statement = StatementBinder.bindStatement(query, parameterTypes, lookup);
+            List<NamedColumn> outputs = statement.query().columns();
+            List<Expression> values = NamedColumn.getValues(outputs);
+            LogicalNode plan =
+                    Optimizer.optimizePlan(statement.query().plan(), ColumnSet.of(values), statement.allocator());
+            plan = new Distributor(lookup.getSourceCount()).distributePlan(plan);
+            List<Relation.Column> columns = outputs.stream()
+                    .map(column ->
+                            new Relation.Column(column.name(), column.value().type()))
+                    .toList();
+            return new PlannedQuery(
+                    PhysicalPlanner.convertPlan(plan, values), columns, statement.parameterTypes(), statement.reads());
+        } catch (StackOverflowError error) {
+            // The parser bounds each text, but views and WITH queries nest texts within each other.
+            throw new LivemirrorException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "query has too many nested views, WITH queries or subqueries",
+                    error);
+        }
+    }
+
+    private synchronized @Nullable Entry findEntry(Key key) {
+        return entries.get(key);
+    }
+
+    private synchronized void addEntry(Key key, Entry entry) {
+        if (key.statementText.length() <= MAX_TOTAL_TEXT_LENGTH / 4 && entries.put(key, entry) == null) {
+            totalTextLength += key.statementText.length();
+        }
+        while (entries.size() > MAX_ENTRY_COUNT || totalTextLength > MAX_TOTAL_TEXT_LENGTH) {
+            totalTextLength -= entries.pollFirstEntry().getKey().statementText.length();
+        }
+    }
+}

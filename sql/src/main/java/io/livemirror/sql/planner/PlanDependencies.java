@@ -1,0 +1,82 @@
+package io.livemirror.sql.planner;
+
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationLookup;
+import io.livemirror.sql.relation.TableStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Records the catalog's answers during planning, so that any session can check whether it would get the same ones. */
+final class PlanDependencies {
+    /** {@code views} are the enclosing views, outermost first, whose lookup resolved the name. */
+    private record Request(
+            List<Relation.View> views, @Nullable String schemaName, String name) {}
+
+    /** A table that grew or shrank by this factor may need another join order. */
+    private static final double MAX_ROW_COUNT_RATIO = 2;
+
+    private final Map<Request, @Nullable Relation> relations = new HashMap<>();
+    private final Map<Integer, Long> rowCounts = new HashMap<>();
+    private boolean hasSingleSource;
+
+    /** Returns a lookup that records into this object, which does not retain {@code lookup}. */
+    RelationLookup wrapLookup(RelationLookup lookup) {
+        return wrapLookup(lookup, List.of());
+    }
+
+    private RelationLookup wrapLookup(RelationLookup lookup, List<Relation.View> views) {
+        return new RelationLookup() {
+            @Override
+            public @Nullable Relation findRelation(@Nullable String schemaName, String name) {
+                Relation relation = lookup.findRelation(schemaName, name);
+                relations.put(new Request(views, schemaName, name), relation);
+                return relation;
+            }
+
+            @Override
+            public RelationLookup getViewLookup(Relation.View view) {
+                return wrapLookup(
+                        lookup.getViewLookup(view),
+                        Stream.concat(views.stream(), Stream.of(view)).toList());
+            }
+
+            @Override
+            public TableStatistics getStatistics(int tableId) {
+                TableStatistics statistics = lookup.getStatistics(tableId);
+                rowCounts.put(tableId, statistics.rowCount());
+                return statistics;
+            }
+
+            @Override
+            public int getSourceCount() {
+                int sourceCount = lookup.getSourceCount();
+                hasSingleSource = sourceCount == 1;
+                return sourceCount;
+            }
+        };
+    }
+
+    boolean isCurrent(RelationLookup lookup) {
+        for (Map.Entry<Request, @Nullable Relation> entry : relations.entrySet()) {
+            RelationLookup viewLookup = lookup;
+            for (Relation.View view : entry.getKey().views) {
+                viewLookup = viewLookup.getViewLookup(view);
+            }
+            if (!Objects.equals(
+                    viewLookup.findRelation(entry.getKey().schemaName, entry.getKey().name), entry.getValue())) {
+                return false;
+            }
+        }
+        for (Map.Entry<Integer, Long> entry : rowCounts.entrySet()) {
+            double ratio = (lookup.getStatistics(entry.getKey()).rowCount() + 1.0) / (entry.getValue() + 1.0);
+            if (ratio > MAX_ROW_COUNT_RATIO || ratio < 1 / MAX_ROW_COUNT_RATIO) {
+                return false;
+            }
+        }
+        return hasSingleSource == (lookup.getSourceCount() == 1);
+    }
+}
