@@ -11,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.IoUtil;
 import org.duckdb.DuckDBAppender;
@@ -28,6 +31,7 @@ public final class DuckDbPeer implements Peer {
 
     private final Path directory = Files.createTempDirectory("livemirror-duckdb-");
     private final DuckDBConnection database;
+    private final Map<String, PreparedStatement> preparedStatements = new HashMap<>();
     private int stagingSet;
 
     public DuckDbPeer() throws IOException, SQLException {
@@ -108,7 +112,21 @@ public final class DuckDbPeer implements Peer {
             statements.add("INSERT INTO %s SELECT * EXCLUDE (is_new, is_deleted) FROM staging.%s WHERE NOT is_deleted"
                     .formatted(table.getName(), name));
         }
-        return connection -> ResultReader.executeStatements(connection, statements);
+        return connection -> {
+            for (String sql : statements) {
+                getPreparedStatement(connection, sql).execute();
+            }
+        };
+    }
+
+    /** The statements belong to the connection of the only applier, and are closed with it. */
+    private PreparedStatement getPreparedStatement(Connection connection, String sql) throws SQLException {
+        PreparedStatement statement = preparedStatements.get(sql);
+        if (statement == null) {
+            statement = connection.prepareStatement(sql);
+            preparedStatements.put(sql, statement);
+        }
+        return statement;
     }
 
     @Override

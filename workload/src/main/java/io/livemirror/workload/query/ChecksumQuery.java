@@ -1,5 +1,6 @@
 package io.livemirror.workload.query;
 
+import io.livemirror.execution.function.TextHash;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.HubLoads;
@@ -39,16 +40,16 @@ record ChecksumQuery(Table table) implements SummingQuery {
     @Override
     public long[] computeSums(SourceGenerator source) {
         long[] sums = new long[2];
-        TextHash textHash = new TextHash();
+        byte[] text = new byte[TextEncoder.MAX_LENGTH];
         source.forEachRow(table, row -> {
-            long rowHash = hashRow(row, textHash);
+            long rowHash = hashRow(row, text);
             sums[0]++;
             sums[1] += rowHash * rowHash % PRIME;
         });
         return sums;
     }
 
-    private long hashRow(long[] row, TextHash textHash) {
+    private long hashRow(long[] row, byte[] text) {
         long rowHash = 0;
         for (Column column : table.getColumns()) {
             long value = row[column.index()];
@@ -56,7 +57,7 @@ record ChecksumQuery(Table table) implements SummingQuery {
             if (value == Column.NULL) {
                 value = -1;
             } else if (encoder != null) {
-                value = textHash.hashText(encoder, value);
+                value = TextHash.hashText(text, 0, encoder.encodeText(value, text));
             }
             rowHash += value % PRIME * getFactor(column);
         }
