@@ -134,7 +134,12 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         return node.getWatermarks().getStatuses();
     }
 
-    /** Returns whether every replica here counts in its quorum and, if it should serve, has caught up. */
+    /** Returns the status of each source that this node serves, without causing any traffic. */
+    public List<SourceStatus> getLocalSourceStatuses() {
+        return node.getWatermarks().getLocalStatuses(node.getNodeId());
+    }
+
+    /** Returns whether every replica here has the placement's voters, counts in its quorum and has caught up. */
     public boolean isReady() {
         return !failure.isDone() && !closed.get() && call(node::isReady);
     }
@@ -142,6 +147,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     /** Returns the size of the write-ahead log that checkpoints have not released. */
     public long getLogBytes() {
         return call(() -> node.getLog().getLiveBytes());
+    }
+
+    /** Returns the bytes of all records that this process has made durable in the write-ahead log. */
+    public long getLogWrittenBytes() {
+        return call(() -> node.getLog().getWrittenBytes());
     }
 
     /**

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * The replicas of one node as a deterministic state machine, which {@link SourceHost} and the simulator drive. Only the
  * log thread calls it, except for the methods of its interfaces and {@link #getWatermarks}.
  */
-final class SourceNode implements IngestService, ServingStores {
+public final class SourceNode implements IngestService, ServingStores {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceNode.class);
 
     private final Executor logExecutor;
@@ -53,7 +53,7 @@ final class SourceNode implements IngestService, ServingStores {
     private Catalog catalog;
     private boolean closed;
 
-    SourceNode(
+    public SourceNode(
             SourceHostOptions options,
             WalEnvironment environment,
             Transport transport,
@@ -101,7 +101,7 @@ final class SourceNode implements IngestService, ServingStores {
 
     @Override
     public IngestStream openStream(int sourceId, IngestListener listener) {
-        SenderStream stream = new SenderStream(listener, validator, logExecutor, clock, getNodeId());
+        SenderStream stream = new SenderStream(listener, validator, logExecutor, clock);
         logExecutor.execute(() -> {
             SourceReplica replica = replicas.get(sourceId);
             SourceDefinition definition = catalog.sources().get(sourceId);
@@ -126,22 +126,22 @@ final class SourceNode implements IngestService, ServingStores {
         return new TreeMap<>(stores);
     }
 
-    WatermarkTable getWatermarks() {
+    public WatermarkTable getWatermarks() {
         return exchange.getTable();
     }
 
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
-    long runCycle() {
+    public long runCycle() {
         long logDelayNanos = log.runCycle();
         return Math.min(logDelayNanos, exchange.runCycle());
     }
 
-    boolean isReady() {
+    public boolean isReady() {
         return replicas.values().stream().allMatch(SourceReplica::isReady);
     }
 
     /** Returns whether this node leads a source that another member could lead. */
-    boolean hasTransferableLeadership() {
+    public boolean hasTransferableLeadership() {
         return replicas.values().stream()
                 .map(SourceReplica::getGroup)
                 .anyMatch(group ->
@@ -160,8 +160,7 @@ final class SourceNode implements IngestService, ServingStores {
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
     }
 
-    @Nullable
-    RaftGroup findGroup(int sourceId) {
+    public @Nullable RaftGroup findGroup(int sourceId) {
         SourceReplica replica = replicas.get(sourceId);
         return replica == null ? null : replica.getGroup();
     }
@@ -179,7 +178,7 @@ final class SourceNode implements IngestService, ServingStores {
         return log.getOptions().budgetBytes() / 2;
     }
 
-    ReplicatedLog getLog() {
+    public ReplicatedLog getLog() {
         return log;
     }
 

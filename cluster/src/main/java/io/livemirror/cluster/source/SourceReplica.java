@@ -21,6 +21,7 @@ import io.livemirror.storage.SourceStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,10 +72,14 @@ final class SourceReplica {
         ingest.attach(stream);
     }
 
-    /** Returns whether this member counts in quorums, and answers queries if it should. */
+    /** Returns whether the voters are those of the placement, and this member counts in quorums and serves if it should. */
     boolean isReady() {
-        return !definition.placement().logNodeIds().contains(node.getNodeId())
-                || (group.isCaughtUp() && (!isAssignedToServe() || (publishedStore != null && keepingUp)));
+        List<Integer> memberIds = definition.placement().logNodeIds();
+        return !memberIds.contains(node.getNodeId())
+                || (group.isCaughtUp()
+                        && Set.copyOf(memberIds)
+                                .equals(Set.copyOf(group.getLog().getVoterIds()))
+                        && (!isAssignedToServe() || (publishedStore != null && keepingUp)));
     }
 
     /** Stops serving, and then runs {@code continuation} on a thread that may block. */
@@ -122,7 +127,11 @@ final class SourceReplica {
         }
         if (tail == null && group.isLeader()) {
             GroupLog log = group.getLog();
-            tail = new LogTail(group, committed.getState().applyRange(log, group.getCommitIndex(), log.getLastIndex()));
+            tail = new LogTail(
+                    group,
+                    committed.getState().applyRange(log, group.getCommitIndex(), log.getLastIndex()),
+                    node.getNodeId(),
+                    node.getExchange()::getHorizonMicros);
             LOGGER.debug("Leading sourceId={} in term={}", definition.id(), group.getTerm());
         }
         if (tail != null && group.canAppend()) {
@@ -180,6 +189,10 @@ final class SourceReplica {
     }
 
     private ReplicaReport createReport() {
+        // The reports of a member that neither serves nor leads stay constant, so they are rarely sent.
+        SourceProgress saved = publishedStore != null || group.isLeader()
+                ? committed.getState().progress()
+                : SourceProgress.INITIAL;
         SourceState state = session != null && publishedStore != null ? session.getAppliedState() : null;
         String error = ingest.getError();
         if (error == null) {
@@ -191,9 +204,9 @@ final class SourceReplica {
                 state != null,
                 state != null && state.finished(),
                 state == null ? SourceProgress.INITIAL : state.progress(),
-                state != null || group.isLeader()
-                        ? committed.getState().progress().sequence()
-                        : 0,
+                saved.sequence(),
+                saved.watermarkMicros(),
+                ingest.hasSender(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
                 error);
     }

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
  * One row of {@code system.sources}.
  *
  * @param leaderNodeId is 0 while no leader is known
- * @param watermarkMicros is {@link SourceWatermark#NO_WATERMARK} before the first one, and then {@code lagMicros} is 0
+ * @param watermarkMicros the applied watermark; {@link SourceWatermark#NO_WATERMARK} before the first one, and then
+ *     both lags are 0
+ * @param savedLagMicros the part of {@code lagMicros} that remains once everything that is saved has been replayed
+ * @param changeCount the number of changes that have been replayed since the source was created
+ * @param hasSender whether a stream is open on the leader
  * @param error the latest rejection or replay failure that has not been resolved
  */
 public record SourceStatus(
@@ -15,6 +19,9 @@ public record SourceStatus(
         long savedSequence,
         long watermarkMicros,
         long lagMicros,
+        long savedLagMicros,
+        long changeCount,
         long anomalyCount,
+        boolean hasSender,
         boolean finished,
         @Nullable String error) {}

@@ -184,6 +184,20 @@ public final class RaftGroup {
         return result;
     }
 
+    @Override
+    public String toString() {
+        return "groupId=%d term=%d leaderId=%d confirmed=%s voterIds=%s snapshotIndex=%d commitIndex=%d lastIndex=%d"
+                .formatted(
+                        groupId,
+                        getTerm(),
+                        getLeaderId(),
+                        confirmed,
+                        log.getVoterIds(),
+                        log.getSnapshot().index(),
+                        commitIndex,
+                        log.getLastIndex());
+    }
+
     void onMessage(int senderId, Message message) {
         markChanged();
         if (message instanceof Message.VoteRequest request) {

@@ -129,6 +129,10 @@ public final class ReplicatedLog implements Closeable {
         return wal.getLiveBytes();
     }
 
+    public long getWrittenBytes() {
+        return wal.getWrittenBytes();
+    }
+
     /** Closes the files. The executors must have stopped. */
     @Override
     public void close() throws IOException {

@@ -29,6 +29,7 @@ public final class WriteAheadLog implements Closeable {
     private long appendedRecordCount;
     private long durableRecordCount;
     private long unsyncedBytes;
+    private long writtenBytes;
     private long endPosition;
     private long releasedPosition;
     private boolean writing;
@@ -110,6 +111,7 @@ public final class WriteAheadLog implements Closeable {
                 environment.logExecutor().execute(() -> {
                     endPosition = newEndPosition;
                     unsyncedBytes -= byteCount;
+                    writtenBytes += byteCount;
                     completeWrite(records, positions, listener);
                 });
             } catch (IOException e) {
@@ -157,6 +159,10 @@ public final class WriteAheadLog implements Closeable {
 
     public long getLiveBytes() {
         return countBytesSince(releasedPosition);
+    }
+
+    public long getWrittenBytes() {
+        return writtenBytes;
     }
 
     public long getUnsyncedBytes() {

@@ -7,13 +7,21 @@ import java.nio.ByteBuffer;
  *
  * @param sequence of the last complete transaction
  * @param commitMicros the raised timestamp of that transaction
- * @param receiptNodeId the leader that last received data from the source, or 0
- * @param receiptMicros when it did, on its {@link SteadyClock}
+ * @param changeCount the number of changes that have been logged
+ * @param contact the last time that a leader received a complete transaction or a heartbeat
  */
 public record SourceProgress(
-        long sequence, long commitMicros, long watermarkMicros, int receiptNodeId, long receiptMicros) {
-    public static final SourceProgress INITIAL = new SourceProgress(0, Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
-    public static final int ENCODED_BYTES = 4 * Long.BYTES + Integer.BYTES;
+        long sequence, long commitMicros, long watermarkMicros, long changeCount, Contact contact) {
+    public static final SourceProgress INITIAL =
+            new SourceProgress(0, Long.MIN_VALUE, Long.MIN_VALUE, 0, new Contact(0, 0, Long.MIN_VALUE));
+    public static final int ENCODED_BYTES = 6 * Long.BYTES + Integer.BYTES;
+
+    /**
+     * A moment on the {@link SteadyClock} of {@code nodeId}, which is 0 before the first contact.
+     *
+     * @param sourceClockMicros the source's clock at that moment, had it never moved backward since the horizon
+     */
+    public record Contact(int nodeId, long steadyMicros, long sourceClockMicros) {}
 
     /** Returns the lowest timestamp that the next transaction can have. */
     public long computeTimestampFloor() {
@@ -21,12 +29,16 @@ public record SourceProgress(
     }
 
     public void encode(ByteBuffer target) {
-        target.putLong(sequence).putLong(commitMicros).putLong(watermarkMicros);
-        target.putInt(receiptNodeId).putLong(receiptMicros);
+        target.putLong(sequence).putLong(commitMicros).putLong(watermarkMicros).putLong(changeCount);
+        target.putInt(contact.nodeId()).putLong(contact.steadyMicros()).putLong(contact.sourceClockMicros());
     }
 
     public static SourceProgress decode(ByteBuffer source) {
         return new SourceProgress(
-                source.getLong(), source.getLong(), source.getLong(), source.getInt(), source.getLong());
+                source.getLong(),
+                source.getLong(),
+                source.getLong(),
+                source.getLong(),
+                new Contact(source.getInt(), source.getLong(), source.getLong()));
     }
 }

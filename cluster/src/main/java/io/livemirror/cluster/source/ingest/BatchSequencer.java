@@ -22,17 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class BatchSequencer {
     private static final long MAX_FUTURE_MICROS = TimeUnit.SECONDS.toMicros(5);
 
-    private final int nodeId;
     private final SteadyClock clock;
     private int loggedFragmentCount;
     private long fragmentTimestamp;
+    private long fragmentChangeCount;
 
     /** The entries to log for one batch, and the error that ends the stream after them. */
     record Result(
             List<SourceEntry.Changes> entries, @Nullable LivemirrorException error) {}
 
-    BatchSequencer(int nodeId, SteadyClock clock) {
-        this.nodeId = nodeId;
+    BatchSequencer(SteadyClock clock) {
         this.clock = clock;
     }
 
@@ -41,7 +40,8 @@ final class BatchSequencer {
         return loggedFragmentCount > 0;
     }
 
-    Result sequenceBatch(SourceState tail, BatchHeader batch, long receiptMicros) {
+    Result sequenceBatch(SourceState tail, SourceClock sourceClock, ValidBatch valid) {
+        BatchHeader batch = valid.header();
         SourceProgress progress = tail.progress();
         long[] timestamps = batch.commitTimestamps();
         int startIndex = Math.clamp(progress.sequence() + 1 - batch.firstSequence(), 0, timestamps.length);
@@ -68,7 +68,9 @@ final class BatchSequencer {
         long sequence = progress.sequence() + completeEndIndex - startIndex;
         long commitMicros = progress.commitMicros();
         long watermarkMicros = progress.watermarkMicros();
+        long changeCount = 0;
         for (int index = startIndex; index < completeEndIndex; index++) {
+            changeCount += valid.changeCounts()[index] + (isInsideTransaction() ? fragmentChangeCount : 0);
             commitMicros = Math.max(Math.max(floor, commitMicros), timestamps[index]);
             // The next transaction may have the same timestamp.
             watermarkMicros = commitMicros - 1;
@@ -82,11 +84,21 @@ final class BatchSequencer {
         }
         // A heartbeat that advances nothing is still logged, because it proves that the source is in contact.
         if (startIndex < completeEndIndex || isCurrentHeartbeat || watermarkMicros > progress.watermarkMicros()) {
-            progress = new SourceProgress(sequence, commitMicros, watermarkMicros, nodeId, receiptMicros);
+            long receivedMicros = Math.max(
+                    startIndex < completeEndIndex ? commitMicros : Long.MIN_VALUE,
+                    error == null ? batch.heartbeatTimestamp() : Long.MIN_VALUE);
+            progress = new SourceProgress(
+                    sequence,
+                    commitMicros,
+                    watermarkMicros,
+                    progress.changeCount() + changeCount,
+                    sourceClock.recordContact(receivedMicros, valid.receiptMicros()));
             entries.add(new SourceEntry.Changes(startIndex, completeEndIndex, false, floor, progress));
         }
         // A fragment gets its own entry, so that replay and checkpoints can stop before it.
         if (hasFragment) {
+            fragmentChangeCount =
+                    valid.changeCounts()[completeEndIndex] + (isInsideTransaction() ? fragmentChangeCount : 0);
             loggedFragmentCount++;
             fragmentTimestamp = timestamps[completeEndIndex];
             entries.add(new SourceEntry.Changes(

@@ -6,9 +6,9 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.protocol.change.TableChanges;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class BatchValidator {
     private final CatalogService catalogs;
 
-    /** A batch that is valid for the tables of {@code catalog}, which the log must define before it. */
-    record ValidBatch(BatchHeader header, byte[] encoded, Catalog catalog) {}
-
     public BatchValidator(CatalogService catalogs) {
         this.catalogs = catalogs;
     }
 
-    ValidBatch validate(byte[] encoded) {
+    ValidBatch validate(byte[] encoded, long receiptMicros) {
         if (encoded.length > ChangeBatchCodec.MAX_BATCH_BYTES) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -31,7 +28,13 @@ public final class BatchValidator {
                             .formatted(encoded.length, ChangeBatchCodec.MAX_BATCH_BYTES));
         }
         ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(ByteBuffer.wrap(encoded), this::findSchema);
-        return new ValidBatch(batch.header(), encoded, catalogs.getCatalog());
+        int[] changeCounts = new int[batch.header().getTransactionCount()];
+        for (TableChanges table : batch.tables()) {
+            for (int transactionIndex : table.transactionIndexes()) {
+                changeCounts[transactionIndex]++;
+            }
+        }
+        return new ValidBatch(batch.header(), changeCounts, encoded, catalogs.getCatalog(), receiptMicros);
     }
 
     private @Nullable TableSchema findSchema(int tableId, int minimumVersion) {

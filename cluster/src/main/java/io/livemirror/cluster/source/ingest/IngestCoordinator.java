@@ -82,6 +82,10 @@ public final class IngestCoordinator {
         return group.isLeader() ? error : null;
     }
 
+    public boolean hasSender() {
+        return stream != null && opened && group.isLeader();
+    }
+
     /** Ends the stream because the source no longer exists. */
     public void rejectStream(LivemirrorException cause) {
         if (stream != null) {

@@ -11,16 +11,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Appends a leader's entries during one term, and tracks the state after the last one. */
 public final class LogTail {
     private final RaftGroup group;
     private final long term;
+    private final SourceClock sourceClock;
     private SourceState state;
     private long comparedCatalogVersion;
 
     /** Starts from {@code state}, which follows from the whole of the leader's log. */
-    public LogTail(RaftGroup group, SourceState state) {
+    public LogTail(RaftGroup group, SourceState state, int nodeId, LongSupplier horizonMicros) {
+        sourceClock = new SourceClock(nodeId, state.progress(), horizonMicros);
         this.group = group;
         this.state = state;
         term = group.getTerm();
@@ -64,6 +67,10 @@ public final class LogTail {
                     new SourceEntry.Tables(catalog.version(), versions, droppedIds),
                     SourceEntryCodec.encodeSchemas(changedSchemas));
         }
+    }
+
+    SourceClock getSourceClock() {
+        return sourceClock;
     }
 
     long getLastIndex() {

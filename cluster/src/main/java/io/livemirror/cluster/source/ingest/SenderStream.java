@@ -28,7 +28,7 @@ public final class SenderStream implements IngestStream {
     private final BatchSequencer sequencer;
     private final long openMicros;
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final Queue<QueuedBatch> batches = new ArrayDeque<>();
+    private final Queue<ValidBatch> batches = new ArrayDeque<>();
     private final Queue<Acknowledgement> acknowledgements = new ArrayDeque<>();
     private Runnable inputListener = () -> {};
     private @Nullable LivemirrorException inputError;
@@ -37,18 +37,15 @@ public final class SenderStream implements IngestStream {
     private volatile boolean inputEnded;
     private boolean ended;
 
-    private record QueuedBatch(BatchValidator.ValidBatch batch, long receiptMicros) {}
-
     /** The progress to report once the entry at {@code index} is saved. */
     private record Acknowledgement(long index, SourceProgress progress, long batchCount, boolean opens) {}
 
-    public SenderStream(
-            IngestListener listener, BatchValidator validator, Executor logExecutor, SteadyClock clock, int nodeId) {
+    public SenderStream(IngestListener listener, BatchValidator validator, Executor logExecutor, SteadyClock clock) {
         this.listener = listener;
         this.validator = validator;
         this.logExecutor = logExecutor;
         this.clock = clock;
-        sequencer = new BatchSequencer(nodeId, clock);
+        sequencer = new BatchSequencer(clock);
         openMicros = clock.getMicros();
     }
 
@@ -63,8 +60,7 @@ public final class SenderStream implements IngestStream {
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the sender has more than %d bytes that are not saved".formatted(MAX_QUEUED_BYTES));
             }
-            long receiptMicros = clock.getMicros();
-            QueuedBatch queued = new QueuedBatch(validator.validate(encodedBatch), receiptMicros);
+            ValidBatch queued = validator.validate(encodedBatch, clock.getMicros());
             submit(() -> batches.add(queued));
         } catch (LivemirrorException e) {
             inputEnded = true;
@@ -127,12 +123,11 @@ public final class SenderStream implements IngestStream {
     /** Logs queued batches while there is no backpressure. */
     void logBatches(LogTail tail) {
         while (rejection == null && !batches.isEmpty() && !tail.hasBackpressure()) {
-            QueuedBatch queued = batches.remove();
-            byte[] encoded = queued.batch().encoded();
+            ValidBatch queued = batches.remove();
+            byte[] encoded = queued.encoded();
             queuedBytes.addAndGet(-encoded.length - BATCH_OVERHEAD_BYTES);
-            tail.defineTables(queued.batch().catalog());
-            BatchSequencer.Result result =
-                    sequencer.sequenceBatch(tail.getState(), queued.batch().header(), queued.receiptMicros());
+            tail.defineTables(queued.catalog());
+            BatchSequencer.Result result = sequencer.sequenceBatch(tail.getState(), tail.getSourceClock(), queued);
             for (SourceEntry.Changes entry : result.entries()) {
                 tail.append(entry, entry.startIndex() < entry.endIndex() ? encoded : LogEntry.NO_BYTES);
             }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A message on the control channel. Times are on the {@link SteadyClock} of the node named in the description. */
 sealed interface ControlMessage {
     byte VERSION = 1;
-    int MAX_FIXED_BYTES = 96;
+    int MAX_FIXED_BYTES = 128;
 
     /** Stands for an absent time or horizon. */
     long NONE = Long.MIN_VALUE;
@@ -73,7 +73,9 @@ sealed interface ControlMessage {
             Fields.putBoolean(target, replica.serving());
             Fields.putBoolean(target, replica.finished());
             replica.progress().encode(target);
-            target.putLong(replica.savedSequence()).putLong(replica.anomalyCount());
+            target.putLong(replica.savedSequence()).putLong(replica.savedWatermarkMicros());
+            Fields.putBoolean(target, replica.hasSender());
+            target.putLong(replica.anomalyCount());
             Fields.putBytes(target, encodeError(replica));
         }
         return target.flip();
@@ -89,6 +91,8 @@ sealed interface ControlMessage {
                     Fields.getBoolean(source),
                     SourceProgress.decode(source),
                     source.getLong(),
+                    source.getLong(),
+                    Fields.getBoolean(source),
                     source.getLong(),
                     decodeError(Fields.getBytes(source))));
         }

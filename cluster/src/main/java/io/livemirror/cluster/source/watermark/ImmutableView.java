@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** The watermarks of all sources at one moment. */
 final class ImmutableView implements WatermarkView {
     /** Older timestamps count as this one in lag, so that differences cannot overflow. */
-    static final long OLDEST_MICROS = Long.MIN_VALUE / 8;
+    private static final long OLDEST_MICROS = Long.MIN_VALUE / 8;
 
     private final Int2ObjectHashMap<Source> sources;
     private final long horizonMicros;
     private final SteadyClock clock;
 
-    /** A source whose own clock is at least {@code clockOffsetMicros} ahead of this node's steady clock. */
-    record Source(SourceWatermark watermark, ReceiptHistory history, long clockOffsetMicros) {}
+    /** A source whose clock was {@code sourceClockMicros} at its last contact, on this node's steady clock. */
+    record Source(SourceWatermark watermark, long contactMicros, long sourceClockMicros) {}
 
     ImmutableView(Int2ObjectHashMap<Source> sources, long horizonMicros, SteadyClock clock) {
         this.sources = sources;
@@ -42,7 +42,7 @@ final class ImmutableView implements WatermarkView {
         long boundedSnapshotMicros = Math.clamp(snapshotMicros, OLDEST_MICROS, -OLDEST_MICROS);
         // This node's clock counts too: a backlog that delays all sources equally shows in none of theirs.
         long advancedMicros = wallMicros;
-        long coveredMicros = steadyMicros;
+        long longestSilenceMicros = 0;
         long lowestWatermarkMicros = Long.MAX_VALUE;
         int slowestSourceId = 0;
         for (int sourceId : sourceIds) {
@@ -53,8 +53,9 @@ final class ImmutableView implements WatermarkView {
             if (source.watermark().finished()) {
                 continue;
             }
-            advancedMicros = Math.max(advancedMicros, steadyMicros + source.clockOffsetMicros());
-            coveredMicros = Math.min(coveredMicros, source.history().findCoveredMicros(boundedSnapshotMicros));
+            long silenceMicros = steadyMicros - source.contactMicros();
+            longestSilenceMicros = Math.max(longestSilenceMicros, silenceMicros);
+            advancedMicros = Math.max(advancedMicros, source.sourceClockMicros() + silenceMicros);
             if (source.watermark().watermarkMicros() < lowestWatermarkMicros) {
                 lowestWatermarkMicros = source.watermark().watermarkMicros();
                 slowestSourceId = sourceId;
@@ -63,7 +64,7 @@ final class ImmutableView implements WatermarkView {
         if (slowestSourceId == 0) {
             return new Lag(0, 0, 0);
         }
-        long lagMicros = Math.max(advancedMicros - boundedSnapshotMicros, steadyMicros - coveredMicros);
+        long lagMicros = Math.max(advancedMicros - boundedSnapshotMicros, longestSilenceMicros);
         return new Lag(lagMicros, slowestSourceId, advancedMicros - wallMicros);
     }
 }

@@ -16,6 +16,8 @@ public record ReplicaReport(
         boolean finished,
         SourceProgress progress,
         long savedSequence,
+        long savedWatermarkMicros,
+        boolean hasSender,
         long anomalyCount,
         @Nullable String error) {
     /** Returns the highest timestamp that can be pinned. */

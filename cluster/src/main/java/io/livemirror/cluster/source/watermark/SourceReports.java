@@ -3,7 +3,6 @@ package io.livemirror.cluster.source.watermark;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
-import io.livemirror.cluster.source.entry.SourceProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,26 +15,22 @@ import org.jspecify.annotations.Nullable;
 final class SourceReports {
     private final int sourceId;
     private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
-    private final ReceiptHistory history = new ReceiptHistory();
     private @Nullable ReplicaReport highestServing;
-    private long clockOffsetMicros;
+    private long contactMicros;
     private ImmutableView.@Nullable Source published;
 
     SourceReports(int sourceId) {
         this.sourceId = sourceId;
     }
 
-    /** Records a report whose receipt time is {@code receiptMicros} on this node's steady clock. */
-    void put(int nodeId, ReplicaReport report, long receiptMicros) {
+    /** Records a report whose last contact was at {@code reportContactMicros} on this node's steady clock. */
+    void put(int nodeId, ReplicaReport report, long reportContactMicros) {
         reports.put(nodeId, report);
         published = null;
-        if (report.serving()) {
-            SourceProgress progress = report.progress();
-            history.add(progress.commitMicros(), receiptMicros);
-            if (highestServing == null || report.getPinnableMicros() >= highestServing.getPinnableMicros()) {
-                highestServing = report;
-                clockOffsetMicros = Math.max(progress.watermarkMicros(), ImmutableView.OLDEST_MICROS) - receiptMicros;
-            }
+        if (report.serving()
+                && (highestServing == null || report.getPinnableMicros() >= highestServing.getPinnableMicros())) {
+            highestServing = report;
+            contactMicros = reportContactMicros;
         }
     }
 
@@ -72,8 +67,8 @@ final class SourceReports {
             published = new ImmutableView.Source(
                     new SourceWatermark(
                             sourceId, watermarkMicros, watermarkMicros == SourceWatermark.FINISHED_WATERMARK, replicas),
-                    history,
-                    clockOffsetMicros);
+                    contactMicros,
+                    highestServing.progress().contact().sourceClockMicros());
         }
         return published;
     }
@@ -81,16 +76,30 @@ final class SourceReports {
     SourceStatus computeStatus(WatermarkView view) {
         int leaderNodeId = 0;
         long savedSequence = highestServing == null ? 0 : highestServing.savedSequence();
+        long savedWatermarkMicros = SourceWatermark.NO_WATERMARK;
+        boolean hasSender = false;
         String error = null;
         for (Map.Entry<Integer, ReplicaReport> entry : reports.entrySet()) {
             ReplicaReport report = entry.getValue();
             leaderNodeId = report.leaderNodeId() == entry.getKey() ? entry.getKey() : leaderNodeId;
             savedSequence = Math.max(savedSequence, report.savedSequence());
+            savedWatermarkMicros = Math.max(savedWatermarkMicros, report.savedWatermarkMicros());
+            hasSender |= report.hasSender();
             error = error == null ? report.error() : error;
         }
         if (highestServing == null) {
             return new SourceStatus(
-                    sourceId, leaderNodeId, savedSequence, SourceWatermark.NO_WATERMARK, 0, 0, false, error);
+                    sourceId,
+                    leaderNodeId,
+                    savedSequence,
+                    SourceWatermark.NO_WATERMARK,
+                    0,
+                    0,
+                    0,
+                    0,
+                    hasSender,
+                    false,
+                    error);
         }
         long watermarkMicros = highestServing.progress().watermarkMicros();
         long lagMicros = watermarkMicros == SourceWatermark.NO_WATERMARK
@@ -102,7 +111,10 @@ final class SourceReports {
                 savedSequence,
                 watermarkMicros,
                 lagMicros,
+                Math.max(0, lagMicros - (Math.max(savedWatermarkMicros, watermarkMicros) - watermarkMicros)),
+                highestServing.progress().changeCount(),
                 highestServing.anomalyCount(),
+                hasSender,
                 highestServing.finished(),
                 error);
     }

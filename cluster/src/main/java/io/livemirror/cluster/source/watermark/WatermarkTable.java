@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +77,17 @@ public final class WatermarkTable implements ClusterWatermarks {
 
     /** Returns the status of each source, by id. Like {@link #getView}, it may block for a round trip. */
     public List<SourceStatus> getStatuses() {
-        WatermarkView current = getView();
+        return computeStatuses(getView(), _ -> true);
+    }
+
+    /** Returns the status of each source that {@code nodeId} serves, without subscribing or blocking. */
+    public List<SourceStatus> getLocalStatuses(int nodeId) {
+        return computeStatuses(getCurrentView(), source -> source.isServedBy(nodeId));
+    }
+
+    private List<SourceStatus> computeStatuses(WatermarkView current, Predicate<SourceReports> filter) {
         return computeLocked(() -> sources.values().stream()
+                .filter(filter)
                 .map(source -> source.computeStatus(current))
                 .toList());
     }
@@ -200,12 +210,12 @@ public final class WatermarkTable implements ClusterWatermarks {
         if (source != null) {
             // A node with which no round trip has been measured is assumed to have had the same wall clock at its
             // start.
-            PeerState leader = peers.get(report.progress().receiptNodeId());
-            long receiptMicros = report.progress().receiptMicros();
+            PeerState leader = peers.get(report.progress().contact().nodeId());
+            long contactMicros = report.progress().contact().steadyMicros();
             source.put(
                     nodeId,
                     report,
-                    Math.min(clock.getMicros(), leader == null ? receiptMicros : leader.convertTime(receiptMicros)));
+                    Math.min(clock.getMicros(), leader == null ? contactMicros : leader.convertTime(contactMicros)));
         }
     }
 

@@ -1,0 +1,49 @@
+package io.livemirror.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BallotTest {
+    private static final List<Integer> THREE_NODES = List.of(1, 2, 3);
+
+    private final Ballot ballot = new Ballot(1, false, THREE_NODES, THREE_NODES);
+
+    @Test
+    void twoConfirmedVotersWin() {
+        ballot.addVote(1, true, true, false);
+        ballot.addVote(1, true, true, false);
+        ballot.addVote(4, true, true, false);
+        assertThat(ballot.isWon(true)).isFalse();
+        ballot.addVote(2, true, true, false);
+        assertThat(ballot.isWon(true)).isTrue();
+    }
+
+    @Test
+    void unconfirmedVoterRequiresAllThree() {
+        ballot.addVote(1, true, true, false);
+        ballot.addVote(2, true, false, false);
+        assertThat(ballot.isWon(true)).isFalse();
+        ballot.addVote(3, true, false, true);
+        assertThat(ballot.isWon(true)).isTrue();
+    }
+
+    @Test
+    void twoEmptyDisksElectOnlyForAnEmptyLog() {
+        ballot.addVote(1, true, true, false);
+        ballot.addVote(2, true, false, true);
+        ballot.addVote(3, true, false, true);
+        assertThat(ballot.isWon(true)).isFalse();
+        assertThat(ballot.isWon(false)).isTrue();
+    }
+
+    @Test
+    void soleUnconfirmedVoterRequiresTheTargetMembers() {
+        Ballot grown = new Ballot(1, false, List.of(1), List.of(1, 2));
+        grown.addVote(1, true, false, false);
+        assertThat(grown.isWon(true)).isFalse();
+        grown.addVote(2, true, false, true);
+        assertThat(grown.isWon(true)).isTrue();
+    }
+}
