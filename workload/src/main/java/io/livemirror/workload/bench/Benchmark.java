@@ -85,7 +85,7 @@ public final class Benchmark {
                 return true;
             });
             Thread.ofPlatform().name("scenario").daemon().start(background);
-            PassCriteria criteria = new PassCriteria(window, monitor, report);
+            PassCriteria criteria = new PassCriteria(window, report);
             double changeRate = measureLoad(run, window, criteria);
             awaitActivity(background);
             History history = run.finishRun(List.of());
@@ -96,8 +96,8 @@ public final class Benchmark {
                     .toList();
             criteria.evaluateLag(observations);
             criteria.evaluateQueries(observations);
-            criteria.evaluateResources(changeRate, settings.memoryLimitBytes());
-            criteria.evaluateRewriteBacklog();
+            criteria.evaluateResources(monitor, changeRate, settings.memoryLimitBytes());
+            criteria.evaluateRewriteBacklog(monitor);
             if (settings.scenario() == Scenario.SCAN_COMPARISON) {
                 comparison.compareWithDuckDb(cluster);
             }

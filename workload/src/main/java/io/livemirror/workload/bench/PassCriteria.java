@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 
 /** Computes the benchmark's figures for the measured window, and decides whether the rate passes. */
-record PassCriteria(TimeWindow window, ResourceMonitor monitor, Report report) {
+record PassCriteria(TimeWindow window, Report report) {
     private static final double MAX_LAG_MILLIS = 50;
     private static final double MAX_DASHBOARD_MILLIS = 2_000;
 
@@ -99,7 +99,7 @@ record PassCriteria(TimeWindow window, ResourceMonitor monitor, Report report) {
                 QueryDriver.ANALYST_TIMEOUT.toSeconds());
     }
 
-    void evaluateResources(double changeRate, long memoryLimitBytes) {
+    void evaluateResources(ResourceMonitor monitor, double changeRate, long memoryLimitBytes) {
         double peakMemoryBytes = monitor.computeMaximum(new TimeWindow(0, Long.MAX_VALUE), ResourceSample::memoryBytes);
         List<TimeWindow> minutes = window.splitIntoMinutes();
         TimeWindow lastThird = window.selectPart(2.0 / 3, 1);
@@ -136,9 +136,9 @@ record PassCriteria(TimeWindow window, ResourceMonitor monitor, Report report) {
     }
 
     /** The backlog grows if the last third's lowest value exceeds the middle third's by over 2% of the live rows. */
-    void evaluateRewriteBacklog() {
-        double middleBacklog = findLowestBacklog(window.selectPart(1.0 / 3, 2.0 / 3));
-        double lastBacklog = findLowestBacklog(window.selectPart(2.0 / 3, 1));
+    void evaluateRewriteBacklog(ResourceMonitor monitor) {
+        double middleBacklog = findLowestBacklog(monitor, window.selectPart(1.0 / 3, 2.0 / 3));
+        double lastBacklog = findLowestBacklog(monitor, window.selectPart(2.0 / 3, 1));
         double tolerance = 0.02 * monitor.computeMean(window, ResourceSample::liveRowCount);
         report.putFigure("rewrite_backlog_rows", Double.isNaN(lastBacklog) ? null : (Object) (long) lastBacklog);
         report.requireCondition(
@@ -148,7 +148,7 @@ record PassCriteria(TimeWindow window, ResourceMonitor monitor, Report report) {
                 lastBacklog);
     }
 
-    private double findLowestBacklog(TimeWindow part) {
+    private static double findLowestBacklog(ResourceMonitor monitor, TimeWindow part) {
         return Arrays.stream(monitor.listValues(part, ResourceSample::backlogRowCount))
                 .min()
                 .orElse(Double.NaN);
