@@ -42,6 +42,13 @@ public final class FunctionRegistry {
         SystemFunctions.register(registry);
         ArrayFunctions.register(registry);
         SeriesFunctions.register(registry);
+        RegexFunctions.register(registry);
+        JsonAccessors.register(registry);
+        JsonConstructors.register(registry);
+        JsonbOperators.register(registry);
+        DateTimeFormatting.register(registry);
+        DateTimeScanning.register(registry);
+        NumberFormatting.register(registry);
         ServiceLoader.load(FunctionProvider.class).forEach(provider -> provider.registerFunctions(registry));
         return registry;
     }

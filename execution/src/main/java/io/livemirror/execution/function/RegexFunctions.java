@@ -1,0 +1,265 @@
+package io.livemirror.execution.function;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Values;
+import io.livemirror.execution.function.regex.Regex;
+import io.livemirror.execution.function.regex.RegexMatch;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The regular expression operators and functions, and SIMILAR TO. */
+final class RegexFunctions {
+    private static final int MAX_CACHED_PATTERNS = 256;
+    private static final int ALL_MATCHES = Integer.MAX_VALUE;
+    private static final Map<List<String>, Regex> PATTERNS = new ConcurrentHashMap<>();
+
+    private RegexFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        for (String operator : List.of("~", "!~", "~*", "!~*")) {
+            for (String type : List.of("text", "bpchar", "name")) {
+                registry.addFunction(
+                        "%s(%s, text) bool".formatted(operator, type),
+                        row -> compilePattern(row.getString(1), operator.endsWith("*") ? "i" : "")
+                                        .occursIn(row.getString(0))
+                                != operator.startsWith("!"));
+            }
+        }
+        for (String optional : List.of("", ", text")) {
+            String parameters = "(text, text" + optional + ") ";
+            registry.addFunction(
+                    "regexp_like" + parameters + "bool",
+                    row -> compileSingle(row, 2).occursIn(row.getString(0)));
+            registry.addFunction(
+                    "regexp_match" + parameters + "text[]",
+                    row -> findGroupLists(row, compileSingle(row, 2), 1)
+                            .findFirst()
+                            .orElse(null));
+            registry.addSetReturningFunction(
+                    "regexp_matches" + parameters + "text[]",
+                    row -> findGroupLists(
+                                    row,
+                                    compileGlobal(row, 2),
+                                    row.getString(2, "").contains("g") ? ALL_MATCHES : 1)
+                            .iterator());
+            registry.addFunction("regexp_split_to_array" + parameters + "text[]", RegexFunctions::splitText);
+            registry.addSetReturningFunction(
+                    "regexp_split_to_table" + parameters + "text",
+                    row -> splitText(row).iterator());
+            registry.addFunction(
+                    "regexp_replace(text, text, text" + optional + ") text",
+                    row -> replaceMatches(row, 0, row.getString(3, "").contains("g") ? 0 : 1, 3));
+            registry.addFunction(
+                    "similar_to_escape(text" + optional + ") text",
+                    row -> translateSimilarPattern(row.getString(0), row.getString(1, "\\")));
+        }
+        addOverloads(
+                registry,
+                "regexp_replace(text, text, text, int4",
+                List.of("int4", "text"),
+                "text",
+                row -> replaceMatches(
+                        row, readOption(row, 3, 1) - 1, row.getCount() > 4 ? readOption(row, 4, 0) : 1, 5));
+        addOverloads(
+                registry,
+                "regexp_count(text, text",
+                List.of("int4", "text"),
+                "int4",
+                row -> (long) compileSingle(row, 3)
+                        .findMatches(row.getString(0), readOption(row, 2, 1) - 1, ALL_MATCHES)
+                        .size());
+        addOverloads(
+                registry,
+                "regexp_substr(text, text",
+                List.of("int4", "int4", "text", "int4"),
+                "text",
+                row -> readOccurrence(row, 4, RegexMatch::findText));
+        addOverloads(
+                registry,
+                "regexp_instr(text, text",
+                List.of("int4", "int4", "int4", "text", "int4"),
+                "int4",
+                RegexFunctions::findPosition);
+        registry.addFunction("substring(text, text) text", row -> extractText(row.getString(0), row.getString(1)));
+        registry.addFunction(
+                "substring(text, text, text) text",
+                row -> extractText(row.getString(0), translateSimilarPattern(row.getString(1), row.getString(2))));
+    }
+
+    private static void addOverloads(
+            FunctionRegistry registry,
+            String prefix,
+            List<String> optionalTypes,
+            String resultType,
+            RowFunction function) {
+        for (int count = 0; count <= optionalTypes.size(); count++) {
+            registry.addFunction(
+                    prefix
+                            + optionalTypes.stream()
+                                    .limit(count)
+                                    .map(type -> ", " + type)
+                                    .collect(Collectors.joining()) + ") " + resultType,
+                    function);
+        }
+    }
+
+    private static Regex compilePattern(String pattern, String flags) {
+        if (PATTERNS.size() > MAX_CACHED_PATTERNS) {
+            PATTERNS.clear();
+        }
+        return PATTERNS.computeIfAbsent(List.of(pattern, flags), _ -> new Regex(pattern, flags));
+    }
+
+    private static Regex compileGlobal(Arguments row, int flagsIndex) {
+        return compilePattern(row.getString(1), row.getString(flagsIndex, "").replace("g", ""));
+    }
+
+    /** Compiles the pattern of a function for which the option g is an error. */
+    private static Regex compileSingle(Arguments row, int flagsIndex) {
+        return compilePattern(row.getString(1), row.getString(flagsIndex, ""));
+    }
+
+    /** Returns an optional integer argument, whose default is also its minimum. */
+    private static int readOption(Arguments row, int index, int minimum) {
+        int value = index < row.getCount() ? row.getInt(index) : minimum;
+        if (value < minimum) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE, "invalid value for argument " + (index + 1) + ": " + value);
+        }
+        return value;
+    }
+
+    private static Stream<List<@Nullable Object>> findGroupLists(Arguments row, Regex regex, int maxCount) {
+        List<Integer> groups = IntStream.rangeClosed(Math.min(regex.getGroupCount(), 1), regex.getGroupCount())
+                .boxed()
+                .toList();
+        return regex.findMatches(row.getString(0), 0, maxCount).stream()
+                .map(match -> Values.mapElements(groups, group -> match.findText((Integer) group)));
+    }
+
+    private static @Nullable String extractText(String text, String pattern) {
+        Regex regex = compilePattern(pattern, "");
+        List<RegexMatch> matches = regex.findMatches(text, 0, 1);
+        return matches.isEmpty() ? null : matches.getFirst().findText(Math.min(regex.getGroupCount(), 1));
+    }
+
+    /** Applies {@code reader} to the match and group that the start, N and subexpr arguments select. */
+    private static @Nullable Object readOccurrence(
+            Arguments row, int flagsIndex, BiFunction<RegexMatch, Integer, @Nullable Object> reader) {
+        int firstIndex = readOption(row, 2, 1) - 1;
+        int occurrence = readOption(row, 3, 1);
+        int group = readOption(row, flagsIndex + 1, 0);
+        Regex regex = compileSingle(row, flagsIndex);
+        List<RegexMatch> matches = regex.findMatches(row.getString(0), firstIndex, occurrence);
+        return matches.size() < occurrence
+                ? null
+                : reader.apply(matches.getLast(), regex.getGroupCount() == 0 && group == 1 ? 0 : group);
+    }
+
+    private static Object findPosition(Arguments row) {
+        int endOption = readOption(row, 4, 0);
+        if (endOption > 1) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"endoption\": " + endOption);
+        }
+        Object position = readOccurrence(
+                row, 5, (match, group) -> 1L + (endOption == 0 ? match.getStart(group) : match.getEnd(group)));
+        return position == null ? 0L : position;
+    }
+
+    /** Empty matches at either end of the text, or just after another match, do not split it. */
+    private static List<String> splitText(Arguments row) {
+        int[] text = row.getString(0).codePoints().toArray();
+        List<String> parts = new ArrayList<>();
+        int start = 0;
+        for (RegexMatch match : compileSingle(row, 2).findMatches(row.getString(0), 0, ALL_MATCHES)) {
+            if (match.getStart(0) < text.length && match.getEnd(0) > start) {
+                parts.add(new String(text, start, match.getStart(0) - start));
+                start = match.getEnd(0);
+            }
+        }
+        parts.add(new String(text, start, text.length - start));
+        return parts;
+    }
+
+    /** Replaces the 1-based {@code occurrence}, or every match if that is 0. */
+    private static String replaceMatches(Arguments row, int firstIndex, int occurrence, int flagsIndex) {
+        int[] text = row.getString(0).codePoints().toArray();
+        List<RegexMatch> matches = compileGlobal(row, flagsIndex)
+                .findMatches(row.getString(0), firstIndex, occurrence == 0 ? ALL_MATCHES : occurrence);
+        StringBuilder result = new StringBuilder();
+        int start = 0;
+        for (RegexMatch match : matches.subList(Math.clamp(occurrence - 1L, 0, matches.size()), matches.size())) {
+            appendReplacement(
+                    result.append(new String(text, start, match.getStart(0) - start)), row.getString(2), match);
+            start = match.getEnd(0);
+        }
+        return result.append(new String(text, start, text.length - start)).toString();
+    }
+
+    private static void appendReplacement(StringBuilder result, String replacement, RegexMatch match) {
+        int index = 0;
+        while (index < replacement.length()) {
+            char character = replacement.charAt(index++);
+            int group = character == '\\' && index < replacement.length()
+                    ? "&123456789".indexOf(replacement.charAt(index))
+                    : -1;
+            if (group >= 0) {
+                result.append(Objects.requireNonNullElse(match.findText(group), ""));
+            } else {
+                result.append(character);
+            }
+            index += group >= 0 || (character == '\\' && replacement.startsWith("\\", index)) ? 1 : 0;
+            Values.checkByteCount(result.length());
+        }
+    }
+
+    private static String translateSimilarPattern(String pattern, String escape) {
+        int escapeCharacter = LikeMatcher.readEscapeCharacter(escape);
+        Iterator<String> separators = List.of("){1,1}?(", "){1,1}(?:").iterator();
+        StringBuilder regex = new StringBuilder("^(?:");
+        boolean isEscaped = false;
+        int bracketDepth = 0;
+        int bracketStart = 0;
+        for (int character : pattern.codePoints().toArray()) {
+            if (isEscaped && character == '"' && bracketDepth == 0) {
+                if (!separators.hasNext()) {
+                    throw new LivemirrorException(
+                            SqlState.INVALID_USE_OF_ESCAPE_CHARACTER,
+                            "SQL regular expression may not contain more than two escape-double-quote separators");
+                }
+                regex.append(separators.next());
+            } else if (isEscaped || (character == '\\' && escapeCharacter != '\\')) {
+                regex.append('\\').appendCodePoint(character);
+            } else if (character != escapeCharacter && (bracketDepth > 0 || character == '[')) {
+                bracketStart = bracketDepth == 0 ? regex.length() : bracketStart;
+                // A closing bracket that comes first is a member.
+                boolean closes =
+                        character == ']' && !regex.substring(bracketStart).matches("\\[\\^?");
+                bracketDepth += character == '[' ? 1 : closes ? -1 : 0;
+                regex.appendCodePoint(character);
+            } else if (character != escapeCharacter) {
+                regex.append(
+                        switch (character) {
+                            case '%' -> ".*";
+                            case '_' -> ".";
+                            case '(' -> "(?:";
+                            case '.', '^', '$' -> "\\" + Character.toString(character);
+                            default -> Character.toString(character);
+                        });
+            }
+            isEscaped = !isEscaped && character == escapeCharacter;
+        }
+        return regex.append(")$").toString();
+    }
+}

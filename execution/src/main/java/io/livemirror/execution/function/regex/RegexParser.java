@@ -1,0 +1,358 @@
+package io.livemirror.execution.function.regex;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.function.regex.RegexNode.Alternation;
+import io.livemirror.execution.function.regex.RegexNode.CharacterSet;
+import io.livemirror.execution.function.regex.RegexNode.Constraint;
+import io.livemirror.execution.function.regex.RegexNode.Group;
+import io.livemirror.execution.function.regex.RegexNode.Lookaround;
+import io.livemirror.execution.function.regex.RegexNode.Preference;
+import io.livemirror.execution.function.regex.RegexNode.Repetition;
+import io.livemirror.execution.function.regex.RegexNode.Sequence;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses PostgreSQL's advanced regular expressions, apart from back references. Classes are ASCII only. */
+final class RegexParser {
+    private static final int MAX_DEPTH = 100;
+    private static final int MAX_BOUND = 255;
+    private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("(?:\\*\\*\\*:)?(?:\\(\\?([a-zA-Z]+)\\))?");
+    private static final Pattern BOUND = Pattern.compile("\\{(\\d{1,9})(,(\\d{1,9})?)?}");
+    private static final Pattern NUMERIC_ESCAPE =
+            Pattern.compile("x(\\p{XDigit}{1,6})|u(\\p{XDigit}{4})|U00(\\p{XDigit}{6})|(0[0-7]{0,2})");
+    /** The members of each class, as pairs of first and last characters. */
+    private static final Map<String, String> CLASS_RANGES = Map.ofEntries(
+            Map.entry("alpha", "azAZ"),
+            Map.entry("digit", "09"),
+            Map.entry("alnum", "azAZ09"),
+            Map.entry("word", "azAZ09__"),
+            Map.entry("upper", "AZ"),
+            Map.entry("lower", "az"),
+            Map.entry("space", "\t\r  "),
+            Map.entry("blank", "\t\t  "),
+            Map.entry("xdigit", "afAF09"),
+            Map.entry("punct", "!/:@[`{~"),
+            Map.entry("print", " ~"),
+            Map.entry("graph", "!~"),
+            Map.entry("cntrl", "\0\037\177\237"),
+            Map.entry("ascii", "\0\177"));
+
+    private static final IntPredicate WORD_CHARACTERS = resolveClass("word");
+
+    private final String pattern;
+    private int index;
+    private int depth;
+    private int lookaroundDepth;
+    private int groupCount;
+    private boolean ignoresCase;
+    private boolean excludesNewline;
+    private boolean anchorsAtNewline;
+    private boolean isLiteral;
+
+    RegexParser(String pattern, String flags) {
+        this.pattern = pattern;
+        applyFlags(flags, SqlState.INVALID_PARAMETER_VALUE);
+    }
+
+    int getGroupCount() {
+        return groupCount;
+    }
+
+    RegexNode parsePattern() {
+        if (!isLiteral) {
+            isLiteral = acceptText("***=");
+        }
+        Matcher options = EMBEDDED_OPTIONS.matcher(pattern);
+        if (!isLiteral && options.lookingAt()) {
+            applyFlags(Objects.requireNonNullElse(options.group(1), ""), SqlState.INVALID_REGULAR_EXPRESSION);
+            index = options.end();
+        }
+        if (isLiteral) {
+            return new Sequence(pattern.substring(index)
+                    .codePoints()
+                    .mapToObj(this::createCharacter)
+                    .toList());
+        }
+        RegexNode root = parseAlternation();
+        if (index < pattern.length()) {
+            throw createInvalid("parentheses () not balanced");
+        }
+        return root;
+    }
+
+    private void applyFlags(String flags, SqlState invalidState) {
+        for (int flagIndex = 0; flagIndex < flags.length(); flagIndex++) {
+            char flag = flags.charAt(flagIndex);
+            switch (flag) {
+                case 'i', 'c' -> ignoresCase = flag == 'i';
+                case 'n', 'm', 'p', 'w', 's' -> {
+                    excludesNewline = flag != 'w' && flag != 's';
+                    anchorsAtNewline = flag != 'p' && flag != 's';
+                }
+                case 'q' -> isLiteral = true;
+                case 't' -> {}
+                case 'b', 'e', 'x' ->
+                    throw LivemirrorException.createUnsupported("regular expression option \"" + flag + "\"");
+                default ->
+                    throw new LivemirrorException(invalidState, "invalid regular expression option: \"" + flag + "\"");
+            }
+        }
+    }
+
+    private RegexNode parseAlternation() {
+        if (++depth > MAX_DEPTH) {
+            throw createInvalid("parentheses are nested more than " + MAX_DEPTH + " levels deep");
+        }
+        List<RegexNode> branches = new ArrayList<>();
+        do {
+            List<RegexNode> items = new ArrayList<>();
+            while (index < pattern.length() && "|)".indexOf(pattern.charAt(index)) < 0) {
+                RegexNode atom = parseAtom();
+                items.add(atom instanceof Constraint || atom instanceof Lookaround ? atom : parseQuantifier(atom));
+            }
+            branches.add(new Sequence(items));
+        } while (acceptText("|"));
+        depth--;
+        return branches.size() == 1 ? branches.getFirst() : new Alternation(branches);
+    }
+
+    private RegexNode parseQuantifier(RegexNode atom) {
+        int minCount;
+        int maxCount;
+        boolean isFixed = false;
+        if (startsBound()) {
+            Matcher bound = BOUND.matcher(pattern).region(index, pattern.length());
+            if (!bound.lookingAt()) {
+                throw createInvalid("invalid repetition count(s)");
+            }
+            index = bound.end();
+            isFixed = bound.group(2) == null;
+            minCount = Integer.parseInt(bound.group(1));
+            maxCount = isFixed
+                    ? minCount
+                    : bound.group(3) == null ? RegexNode.UNBOUNDED : Integer.parseInt(bound.group(3));
+            if (minCount > Math.min(maxCount, MAX_BOUND) || (maxCount > MAX_BOUND && maxCount != RegexNode.UNBOUNDED)) {
+                throw createInvalid("invalid repetition count(s)");
+            }
+        } else if (acceptText("*") || acceptText("+") || acceptText("?")) {
+            minCount = pattern.charAt(index - 1) == '+' ? 1 : 0;
+            maxCount = pattern.charAt(index - 1) == '?' ? 1 : RegexNode.UNBOUNDED;
+        } else {
+            return atom;
+        }
+        Preference preference = acceptText("?") ? Preference.SHORTEST : Preference.LONGEST;
+        return maxCount == 0
+                ? new Sequence(List.of())
+                : new Repetition(atom, minCount, maxCount, isFixed ? Preference.NONE : preference);
+    }
+
+    private boolean startsBound() {
+        return pattern.startsWith("{", index)
+                && index + 1 < pattern.length()
+                && pattern.charAt(index + 1) >= '0'
+                && pattern.charAt(index + 1) <= '9';
+    }
+
+    private RegexNode parseAtom() {
+        if (startsBound() || "*+?".indexOf(pattern.charAt(index)) >= 0) {
+            throw createInvalid("quantifier operand invalid");
+        }
+        if (acceptText("[[:<:]]") || acceptText("[[:>:]]")) {
+            return createWordConstraint(pattern.charAt(index - 4) == '<' ? 'm' : 'M');
+        }
+        boolean isMultiline = anchorsAtNewline;
+        int character = readCharacter();
+        return switch (character) {
+            case '(' -> parseParentheses();
+            case '[' -> parseBracket();
+            case '.' -> createComplement(_ -> false);
+            case '^' ->
+                new Constraint((text, position) -> position == 0 || (isMultiline && text[position - 1] == '\n'));
+            case '$' ->
+                new Constraint((text, position) -> position == text.length || (isMultiline && text[position] == '\n'));
+            case '\\' -> parseEscape();
+            default -> createCharacter(character);
+        };
+    }
+
+    private RegexNode parseParentheses() {
+        RegexNode node;
+        if (acceptText("?=") || acceptText("?!") || acceptText("?<=") || acceptText("?<!")) {
+            boolean isAhead = pattern.charAt(index - 2) == '?';
+            boolean isNegated = pattern.charAt(index - 1) == '!';
+            lookaroundDepth++;
+            node = new Lookaround(parseAlternation(), isAhead, isNegated);
+            lookaroundDepth--;
+        } else if (acceptText("?#")) {
+            throw LivemirrorException.createUnsupported("a comment in a regular expression");
+        } else if (acceptText("?:") || lookaroundDepth > 0) {
+            node = parseAlternation();
+        } else {
+            int number = ++groupCount;
+            node = new Group(parseAlternation(), number);
+        }
+        if (!acceptText(")")) {
+            throw createInvalid("parentheses () not balanced");
+        }
+        return node;
+    }
+
+    private RegexNode parseEscape() {
+        if (index < pattern.length() && "AZmMyY".indexOf(pattern.charAt(index)) >= 0) {
+            int letter = readCharacter();
+            return letter == 'A' || letter == 'Z'
+                    ? new Constraint((text, position) -> position == (letter == 'A' ? 0 : text.length))
+                    : createWordConstraint(letter);
+        }
+        IntPredicate members = acceptClassEscape();
+        return members != null ? new CharacterSet(members) : createCharacter(readEscapedCharacter());
+    }
+
+    private static RegexNode createWordConstraint(int letter) {
+        return new Constraint((text, position) -> {
+            boolean followsWord = position > 0 && WORD_CHARACTERS.test(text[position - 1]);
+            boolean precedesWord = position < text.length && WORD_CHARACTERS.test(text[position]);
+            return switch (letter) {
+                case 'm' -> !followsWord && precedesWord;
+                case 'M' -> followsWord && !precedesWord;
+                default -> (followsWord != precedesWord) == (letter == 'y');
+            };
+        });
+    }
+
+    private @Nullable IntPredicate acceptClassEscape() {
+        int letterIndex = index < pattern.length() ? "dswDSW".indexOf(pattern.charAt(index)) : -1;
+        if (letterIndex < 0) {
+            return null;
+        }
+        index++;
+        IntPredicate members = resolveClass(List.of("digit", "space", "word").get(letterIndex % 3));
+        return letterIndex < 3 ? members : members.negate();
+    }
+
+    private int readEscapedCharacter() {
+        Matcher numeric = NUMERIC_ESCAPE.matcher(pattern).region(index, pattern.length());
+        if (numeric.lookingAt()) {
+            index = numeric.end();
+            return numeric.group(4) != null
+                    ? Integer.parseInt(numeric.group(), 8)
+                    : Integer.parseInt(numeric.group().substring(1), 16);
+        }
+        int letter = readCharacter();
+        int controlIndex = "abBefnrtv".indexOf(letter);
+        if (controlIndex >= 0) {
+            return "\007\b\\\033\f\n\r\t\013".charAt(controlIndex);
+        }
+        if (letter >= '1' && letter <= '9') {
+            throw LivemirrorException.createUnsupported("a back reference in a regular expression");
+        }
+        if (letter != 'c' && letter != '_' && WORD_CHARACTERS.test(letter)) {
+            throw createInvalid("invalid escape \\ sequence");
+        }
+        return letter == 'c' ? readCharacter() & 0x1F : letter;
+    }
+
+    private RegexNode parseBracket() {
+        boolean isNegated = acceptText("^");
+        List<IntPredicate> parts = new ArrayList<>();
+        do {
+            parts.add(parseBracketItem());
+        } while (!acceptText("]"));
+        IntPredicate members = foldCase(character -> parts.stream().anyMatch(part -> part.test(character)));
+        // ASCII members are looked up instead of being tested against each part.
+        BitSet asciiMembers = new BitSet();
+        IntStream.range(0, 0x80).filter(members).forEach(asciiMembers::set);
+        IntPredicate lookup = character -> character < 0x80 ? asciiMembers.get(character) : members.test(character);
+        return isNegated ? createComplement(lookup) : new CharacterSet(lookup);
+    }
+
+    private IntPredicate parseBracketItem() {
+        if (pattern.startsWith("[.", index) || pattern.startsWith("[=", index)) {
+            throw LivemirrorException.createUnsupported("a collating element in a regular expression");
+        }
+        IntPredicate members = null;
+        if (acceptText("[:")) {
+            int end = pattern.indexOf(":]", index);
+            members = resolveClass(end < 0 ? "" : pattern.substring(index, end));
+            index = end + 2;
+        } else if (acceptText("\\")) {
+            members = acceptClassEscape();
+            index -= members == null ? 1 : 0;
+        }
+        if (members == null) {
+            int first = readBracketCharacter();
+            boolean isRange = startsRange();
+            index += isRange ? 1 : 0;
+            int last = isRange ? readBracketCharacter() : first;
+            members = first > last ? null : character -> character >= first && character <= last;
+        }
+        if (members == null || startsRange()) {
+            throw createInvalid("invalid character range");
+        }
+        return members;
+    }
+
+    private boolean startsRange() {
+        return pattern.startsWith("-", index) && !pattern.startsWith("-]", index);
+    }
+
+    private int readBracketCharacter() {
+        return acceptText("\\") ? readEscapedCharacter() : readCharacter();
+    }
+
+    private static IntPredicate resolveClass(String name) {
+        String ranges = CLASS_RANGES.get(name);
+        if (ranges == null) {
+            throw createInvalid("invalid character class \"" + name + "\"");
+        }
+        BitSet members = new BitSet();
+        for (int rangeIndex = 0; rangeIndex < ranges.length(); rangeIndex += 2) {
+            members.set(ranges.charAt(rangeIndex), ranges.charAt(rangeIndex + 1) + 1);
+        }
+        return members::get;
+    }
+
+    private RegexNode createCharacter(int expected) {
+        return new CharacterSet(foldCase(character -> character == expected));
+    }
+
+    private RegexNode createComplement(IntPredicate members) {
+        return new CharacterSet(
+                excludesNewline ? character -> character != '\n' && !members.test(character) : members.negate());
+    }
+
+    private IntPredicate foldCase(IntPredicate members) {
+        return !ignoresCase
+                ? members
+                : character -> members.test(character)
+                        || (character < 0x80 && Character.isLetter(character) && members.test(character ^ 0x20));
+    }
+
+    private int readCharacter() {
+        if (index >= pattern.length()) {
+            throw createInvalid("the pattern ends inside an escape or brackets");
+        }
+        int character = pattern.codePointAt(index);
+        index += Character.charCount(character);
+        return character;
+    }
+
+    private boolean acceptText(String expected) {
+        boolean matches = pattern.startsWith(expected, index);
+        index += matches ? expected.length() : 0;
+        return matches;
+    }
+
+    private static LivemirrorException createInvalid(String cause) {
+        return new LivemirrorException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + cause);
+    }
+}
