@@ -14,10 +14,14 @@ public final class BlockEncoder {
     private static final int MIN_PREFIX_LENGTH = 3;
 
     private static final int MAX_PREFIX_LENGTH = 255;
+    private static final int MAX_DICTIONARY_SIZE = 1 << 14;
+    private static final int MAX_DICTIONARY_BYTES = 1 << 19;
+    /** A first block with more distinct values than this comes from a column of over 30,000 distinct values. */
+    private static final int MAX_FIRST_BLOCK_DISTINCT_PERCENT = 97;
     /** Shared by the columns that one thread encodes, because a node has thousands of open columns. */
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
-    private @Nullable DictionaryBuilder dictionaryBuilder;
+    private @Nullable StringInterner interner;
     private @Nullable Dictionary dictionary;
     private boolean isDictionaryClosed;
 
@@ -25,7 +29,8 @@ public final class BlockEncoder {
     public record EncodedBlock(BlockHeader header, byte[] data, int size) {}
 
     private static final class Workspace {
-        final long[] codes = new long[EncodedColumn.BLOCK_ROW_COUNT];
+        final int[] codes = new int[EncodedColumn.BLOCK_ROW_COUNT];
+        final long[] widenedCodes = new long[EncodedColumn.BLOCK_ROW_COUNT];
         final byte[] output = new byte[1 << 17];
     }
 
@@ -39,19 +44,42 @@ public final class BlockEncoder {
             return packLongs(Encoding.PACKED, longs.values(), longs.nulls(), rowCount);
         }
         if (!isDictionaryClosed) {
-            if (dictionaryBuilder == null) {
-                dictionaryBuilder = new DictionaryBuilder();
-            }
-            long[] codes = WORKSPACES.get().codes;
-            if (dictionaryBuilder.assignCodes(vector, rowCount, codes)) {
-                dictionary = dictionaryBuilder.getDictionary();
-                return packLongs(Encoding.DICTIONARY, codes, vector.nulls(), rowCount);
+            EncodedBlock block = tryEncodeCodes(vector, rowCount);
+            if (block != null) {
+                return block;
             }
             isDictionaryClosed = true;
-            dictionaryBuilder = null;
+            interner = null;
         }
         return encodeBytes(
                 vector instanceof DictionaryVector coded ? coded.flatten(rowCount) : (BytesVector) vector, rowCount);
+    }
+
+    private @Nullable EncodedBlock tryEncodeCodes(ColumnVector vector, int rowCount) {
+        if (interner == null) {
+            interner = new StringInterner();
+        }
+        Workspace workspace = WORKSPACES.get();
+        interner.internRows(vector, rowCount, workspace.codes);
+        if (interner.getSize() == 0) {
+            // A dictionary vector needs an entry even if all its rows are null.
+            interner.internValue(new byte[0], 0, 0);
+        }
+        int valueCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            workspace.widenedCodes[rowIndex] = workspace.codes[rowIndex];
+            valueCount += ~workspace.codes[rowIndex] >>> 31;
+        }
+        boolean isMostlyDistinct = dictionary == null
+                && valueCount >= EncodedColumn.BLOCK_ROW_COUNT / 8
+                && interner.getSize() * 100 > valueCount * MAX_FIRST_BLOCK_DISTINCT_PERCENT;
+        if (isMostlyDistinct
+                || interner.getSize() > MAX_DICTIONARY_SIZE
+                || interner.getDataSize() > MAX_DICTIONARY_BYTES) {
+            return null;
+        }
+        dictionary = interner.getDictionary();
+        return packLongs(Encoding.DICTIONARY, workspace.widenedCodes, vector.nulls(), rowCount);
     }
 
     static ColumnStatistics computeStatistics(long[] values, boolean @Nullable [] nulls, int from, int to) {

@@ -1,0 +1,175 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.time.Clock;
+import io.livemirror.execution.aggregate.ScanAggregate.Shape;
+import io.livemirror.execution.scan.ColumnRange;
+import io.livemirror.storage.RowGroupView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partial aggregates of repeated queries, one per row group. A query is cached from its second run, so queries that
+ * never repeat cost one small record. The least recently used queries are evicted. Thread-safe.
+ */
+final class AggregateCache {
+    /** Row group ids are unique in the process, so all its queries share one cache. */
+    static final AggregateCache SHARED = new AggregateCache(Runtime.getRuntime().maxMemory() / 10, Clock.SYSTEM);
+
+    private static final int MAX_QUERY_COUNT = 1024;
+    private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(2);
+    /** Runs of one shape whose time bounds differ by more than this are separate queries. */
+    private static final long MAX_BOUND_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(60);
+
+    private final long limitBytes;
+    private final Clock clock;
+    private final AtomicLong retainedBytes = new AtomicLong();
+    private final Map<Shape, List<Query>> queriesByShape = new HashMap<>();
+    private final SequencedSet<Query> queriesByLastUse = new LinkedHashSet<>();
+
+    AggregateCache(long limitBytes, Clock clock) {
+        this.limitBytes = limitBytes;
+        this.clock = clock;
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes.get();
+    }
+
+    /** Returns the cached state of {@code aggregate}, or null if this is its first run or it is too large to cache. */
+    synchronized @Nullable Query findQuery(ScanAggregate aggregate) {
+        long nowNanos = clock.getMonotonicNanos();
+        evictQueries(nowNanos);
+        List<Query> candidates = queriesByShape.computeIfAbsent(aggregate.shape(), _ -> new ArrayList<>());
+        Query query = null;
+        double smallestShift = MAX_BOUND_SHIFT_MICROS;
+        for (Query candidate : candidates) {
+            double shift = measureShift(candidate.timeRange, aggregate.timeRange());
+            if (shift <= smallestShift) {
+                query = candidate;
+                smallestShift = shift;
+            }
+        }
+        boolean isRepeated = query != null;
+        if (query == null) {
+            query = new Query(aggregate.shape());
+            candidates.add(query);
+        }
+        query.timeRange = aggregate.timeRange();
+        query.lastUseNanos = nowNanos;
+        queriesByLastUse.addLast(query);
+        return isRepeated && !query.isClosed() ? query : null;
+    }
+
+    private static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current) {
+        if (previous == null || current == null || previous.column() != current.column()) {
+            return previous == null && current == null ? 0 : Double.POSITIVE_INFINITY;
+        }
+        return Math.max(
+                Math.abs((double) previous.lower() - (double) current.lower()),
+                Math.abs((double) previous.upper() - (double) current.upper()));
+    }
+
+    /** Keeps a quarter of the memory free, for the query that is about to run. */
+    private void evictQueries(long nowNanos) {
+        for (Iterator<Query> queries = queriesByLastUse.iterator(); queries.hasNext(); ) {
+            Query query = queries.next();
+            if (queriesByLastUse.size() < MAX_QUERY_COUNT
+                    && retainedBytes.get() <= limitBytes - limitBytes / 4
+                    && nowNanos - query.lastUseNanos < MAX_IDLE_NANOS) {
+                return;
+            }
+            queries.remove();
+            query.close();
+            queriesByShape.computeIfPresent(query.shape, (_, siblings) -> {
+                siblings.remove(query);
+                return siblings.isEmpty() ? null : siblings;
+            });
+        }
+    }
+
+    /** The partial aggregates of one query. */
+    final class Query {
+        private final Shape shape;
+        private final Map<Integer, Map<Long, CachedPartial>> partialsBySource = new HashMap<>();
+        private @Nullable ColumnRange timeRange;
+        private long lastUseNanos;
+        private long byteCount;
+        private boolean isClosed;
+
+        private Query(Shape shape) {
+            this.shape = shape;
+        }
+
+        /** Returns one partial per row group of a source, and drops those of the row groups that it no longer has. */
+        synchronized List<CachedPartial> listPartials(int sourceId, List<RowGroupView> views, long timestamp) {
+            Map<Long, CachedPartial> unused = partialsBySource.getOrDefault(sourceId, new HashMap<>());
+            Map<Long, CachedPartial> current = HashMap.newHashMap(views.size());
+            List<CachedPartial> partials = new ArrayList<>(views.size());
+            for (RowGroupView view : views) {
+                CachedPartial partial = unused.remove(view.getId());
+                if (partial == null) {
+                    partial = new CachedPartial();
+                }
+                partial.lastListedTimestamp = Math.max(partial.lastListedTimestamp, timestamp);
+                current.put(view.getId(), partial);
+                partials.add(partial);
+            }
+            unused.forEach((rowGroupId, partial) -> {
+                if (partial.lastListedTimestamp > timestamp) {
+                    current.put(rowGroupId, partial);
+                } else {
+                    releaseBytes(partial);
+                    partial.isDropped = true;
+                }
+            });
+            partialsBySource.put(sourceId, current);
+            return partials;
+        }
+
+        /** Accounts for the new size of a partial. Returns false if the caller must discard its content. */
+        synchronized boolean resizePartial(CachedPartial partial, long newByteCount) {
+            releaseBytes(partial);
+            if (byteCount + newByteCount > limitBytes / 4) {
+                close();
+            }
+            if (isClosed || partial.isDropped) {
+                return false;
+            }
+            partial.accountedBytes = newByteCount;
+            byteCount += newByteCount;
+            if (retainedBytes.addAndGet(newByteCount) > limitBytes) {
+                releaseBytes(partial);
+                return false;
+            }
+            return true;
+        }
+
+        private synchronized void releaseBytes(CachedPartial partial) {
+            if (!isClosed) {
+                byteCount -= partial.accountedBytes;
+                retainedBytes.addAndGet(-partial.accountedBytes);
+            }
+            partial.accountedBytes = 0;
+        }
+
+        synchronized boolean isClosed() {
+            return isClosed;
+        }
+
+        /** Frees the partials. Later runs of the query scan without the cache until it is evicted. */
+        synchronized void close() {
+            isClosed = true;
+            partialsBySource.clear();
+            retainedBytes.addAndGet(-byteCount);
+            byteCount = 0;
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.execution.operator.BlockingOperator;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.plan.PlanNode.Aggregate;
+import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
+import io.livemirror.execution.scan.PinnedSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The entry points of aggregation for the executor. */
+public final class Aggregations {
+    private Aggregations() {}
+
+    public static BlockingOperator create(Aggregate node, OperatorContext context) {
+        return new HashAggregation(
+                AggregateLayout.of(node, context.getEvaluationContext()),
+                node.step() == Step.FINAL,
+                node.step() == Step.PARTIAL,
+                context);
+    }
+
+    /**
+     * Runs an aggregate over a projected table scan with the aggregate cache, and returns its output. Returns null,
+     * without having read anything, if the cache does not apply.
+     */
+    public static @Nullable MorselSource tryRunOverScan(
+            Aggregate node, List<PinnedSource> sources, OperatorContext context) {
+        if (!context.isAggregateCacheEnabled()) {
+            return null;
+        }
+        ScanAggregate query = ScanAggregate.tryCreate(node, context.getEvaluationContext());
+        AggregateCache.Query cached = query == null ? null : AggregateCache.SHARED.findQuery(query);
+        if (query == null || cached == null) {
+            return null;
+        }
+        BlockingOperator merger = new HashAggregation(
+                AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
+        context.runPipeline(new CachedScan(query, cached, sources, context), merger::createSink);
+        return merger.finishInput();
+    }
+}

@@ -1,0 +1,158 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.execution.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The groups and accumulators of an aggregation, in memory. One thread at a time modifies it. */
+final class Aggregator {
+    private static final ThreadLocal<int[]> GROUP_ID_BUFFERS =
+            ThreadLocal.withInitial(() -> new int[Batch.TARGET_ROW_COUNT]);
+    private static final int[] ZERO_GROUP_IDS = new int[Batch.TARGET_ROW_COUNT];
+
+    private final List<AggregateCall> calls;
+    private final int[] groupColumns;
+    private final int[][] argumentColumns;
+    private final GroupTable groups;
+    private final Accumulator[] accumulators;
+
+    Aggregator(AggregateLayout layout) {
+        calls = layout.calls();
+        groupColumns = toArray(layout.groupColumns());
+        groups = new GroupTable(layout.getKeyTypes());
+        argumentColumns = new int[calls.size()][];
+        accumulators = new Accumulator[calls.size()];
+        for (int index = 0; index < accumulators.length; index++) {
+            argumentColumns[index] = toArray(Accumulators.listInputColumns(calls.get(index)));
+            accumulators[index] = Accumulators.create(calls.get(index), layout.inputTypes(), layout.context());
+            accumulators[index].ensureCapacity(getGroupCount());
+        }
+    }
+
+    /** Returns the number of groups, which is always 1 without group columns. */
+    int getGroupCount() {
+        return groupColumns.length == 0 ? 1 : groups.getGroupCount();
+    }
+
+    long getRetainedBytes() {
+        long byteCount = groups.getRetainedBytes();
+        for (Accumulator accumulator : accumulators) {
+            byteCount += accumulator.getRetainedBytes();
+        }
+        return byteCount;
+    }
+
+    void addRows(Batch input) {
+        applyRows(input, false);
+    }
+
+    /** Undoes {@link #addRows}. If it returns false, the aggregator is invalid. Groups without rows remain. */
+    boolean removeRows(Batch input) {
+        return applyRows(input, true);
+    }
+
+    private boolean applyRows(Batch input, boolean isRemoval) {
+        int[] allGroupIds = assignGroups(selectColumns(input, groupColumns), input.rowCount());
+        for (int index = 0; index < accumulators.length; index++) {
+            Batch arguments = new Batch(selectColumns(input, argumentColumns[index]), input.rowCount());
+            int[] groupIds = allGroupIds;
+            int filterColumn = calls.get(index).filterColumn();
+            if (filterColumn != AggregateCall.NO_FILTER) {
+                groupIds = new int[input.rowCount()];
+                arguments = filterRows(arguments, (LongVector) input.columns()[filterColumn], allGroupIds, groupIds);
+            }
+            if (isRemoval) {
+                if (!accumulators[index].removeRows(groupIds, arguments.columns(), arguments.rowCount())) {
+                    return false;
+                }
+            } else if (groupColumns.length == 0) {
+                accumulators[index].addRowsToFirstGroup(groupIds, arguments.columns(), arguments.rowCount());
+            } else {
+                accumulators[index].addRows(groupIds, arguments.columns(), arguments.rowCount());
+            }
+        }
+        return true;
+    }
+
+    private static Batch filterRows(Batch arguments, LongVector condition, int[] groupIds, int[] keptGroupIds) {
+        int[] rowIndexes = new int[arguments.rowCount()];
+        int keptCount = 0;
+        for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
+            rowIndexes[keptCount] = rowIndex;
+            keptGroupIds[keptCount] = groupIds[rowIndex];
+            keptCount += condition.isNull(rowIndex) ? 0 : (int) condition.values()[rowIndex];
+        }
+        return arguments.select(rowIndexes, keptCount);
+    }
+
+    void mergeStates(Batch states) {
+        int[] groupIds = assignGroups(Arrays.copyOf(states.columns(), groupColumns.length), states.rowCount());
+        int firstColumn = groupColumns.length;
+        for (int index = 0; index < accumulators.length; index++) {
+            int endColumn = firstColumn + calls.get(index).stateTypes().size();
+            accumulators[index].mergeStates(
+                    groupIds, Arrays.copyOfRange(states.columns(), firstColumn, endColumn), states.rowCount());
+            firstColumn = endColumn;
+        }
+    }
+
+    private int[] assignGroups(ColumnVector[] keys, int rowCount) {
+        if (keys.length == 0) {
+            return rowCount <= ZERO_GROUP_IDS.length ? ZERO_GROUP_IDS : new int[rowCount];
+        }
+        int[] groupIds = rowCount <= Batch.TARGET_ROW_COUNT ? GROUP_ID_BUFFERS.get() : new int[rowCount];
+        groups.assignGroups(keys, rowCount, groupIds);
+        for (Accumulator accumulator : accumulators) {
+            accumulator.ensureCapacity(groups.getGroupCount());
+        }
+        return groupIds;
+    }
+
+    int getOutputBatchCount() {
+        return Math.ceilDiv(getGroupCount(), Batch.TARGET_ROW_COUNT);
+    }
+
+    /** Returns keys followed by states or results. With mergeable states, several threads may call it at once. */
+    Batch readOutput(int batchIndex, boolean readsStates) {
+        int firstGroupId = batchIndex * Batch.TARGET_ROW_COUNT;
+        int count = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroupId);
+        List<ColumnVector> columns = new ArrayList<>();
+        for (int index = 0; index < groupColumns.length; index++) {
+            columns.add(groups.readKeys(index, firstGroupId, count));
+        }
+        for (Accumulator accumulator : accumulators) {
+            if (readsStates) {
+                Collections.addAll(columns, accumulator.writeStates(firstGroupId, count));
+            } else {
+                columns.add(accumulator.computeResults(firstGroupId, count));
+            }
+        }
+        return new Batch(columns.toArray(ColumnVector[]::new), count);
+    }
+
+    void writeOutput(boolean writesStates, Consumer<Batch> consumer) {
+        for (int batchIndex = 0; batchIndex < getOutputBatchCount(); batchIndex++) {
+            consumer.accept(readOutput(batchIndex, writesStates));
+        }
+    }
+
+    private static ColumnVector[] selectColumns(Batch batch, int[] columnIndexes) {
+        ColumnVector[] vectors = new ColumnVector[columnIndexes.length];
+        for (int index = 0; index < vectors.length; index++) {
+            vectors[index] = batch.columns()[columnIndexes[index]];
+        }
+        return vectors;
+    }
+
+    private static int[] toArray(List<Integer> values) {
+        int[] array = new int[values.size()];
+        Arrays.setAll(array, values::get);
+        return array;
+    }
+}

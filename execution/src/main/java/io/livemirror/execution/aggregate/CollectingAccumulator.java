@@ -1,0 +1,109 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.execution.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps all rows, for functions whose result depends on their order or on all of them at once. */
+final class CollectingAccumulator implements Accumulator {
+    private final List<DataType> types;
+    private final List<SortKey> sortKeys;
+    private final DataType resultType;
+    private final Function<Batch, @Nullable Object> resultFunction;
+    private final BatchBuilder rows;
+    /** The rows of each group form a list from its last row. */
+    private int[] previousRows = {};
+
+    private int[] lastRows = {};
+    private int[] rowCounts = {};
+
+    /** {@code resultFunction} receives the rows of a group that has any, sorted by {@code sortKeys}. */
+    CollectingAccumulator(
+            List<DataType> types,
+            List<SortKey> sortKeys,
+            DataType resultType,
+            Function<Batch, @Nullable Object> resultFunction) {
+        this.types = types;
+        this.sortKeys = sortKeys;
+        this.resultType = resultType;
+        this.resultFunction = resultFunction;
+        rows = new BatchBuilder(types);
+    }
+
+    @Override
+    public void ensureCapacity(int groupCount) {
+        lastRows = GroupArrays.ensureLength(lastRows, groupCount);
+        rowCounts = GroupArrays.ensureLength(rowCounts, groupCount);
+    }
+
+    @Override
+    public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        int firstRow = rows.getRowCount();
+        previousRows = GroupArrays.ensureLength(previousRows, (long) firstRow + rowCount);
+        rows.appendAll(new Batch(arguments, rowCount));
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int groupId = groupIds[rowIndex];
+            previousRows[firstRow + rowIndex] = lastRows[groupId];
+            lastRows[groupId] = firstRow + rowIndex;
+            rowCounts[groupId]++;
+        }
+    }
+
+    @Override
+    public ColumnVector computeResults(int firstGroupId, int count) {
+        Batch allRows = rows.build();
+        @Nullable Object[] results = new Object[count];
+        for (int index = 0; index < count; index++) {
+            int[] rowIndexes = listRows(firstGroupId + index, allRows);
+            if (rowIndexes.length > 0) {
+                results[index] = resultFunction.apply(allRows.select(rowIndexes, rowIndexes.length));
+            }
+        }
+        return Values.createVector(resultType, results, count);
+    }
+
+    private int[] listRows(int groupId, Batch allRows) {
+        int[] rowIndexes = new int[rowCounts[groupId]];
+        int rowIndex = lastRows[groupId];
+        for (int index = rowIndexes.length - 1; index >= 0; index--) {
+            rowIndexes[index] = rowIndex;
+            rowIndex = previousRows[rowIndex];
+        }
+        return sortKeys.isEmpty()
+                ? rowIndexes
+                : Arrays.stream(rowIndexes)
+                        .boxed()
+                        .sorted((left, right) -> compareRows(allRows, left, right))
+                        .mapToInt(Integer::intValue)
+                        .toArray();
+    }
+
+    private int compareRows(Batch allRows, int left, int right) {
+        for (SortKey key : sortKeys) {
+            ColumnVector vector = allRows.columns()[key.column()];
+            boolean isLeftNull = vector.isNull(left);
+            if (isLeftNull != vector.isNull(right)) {
+                return isLeftNull == key.isNullsFirst() ? -1 : 1;
+            }
+            int order = isLeftNull ? 0 : ValueOrder.compare(types.get(key.column()), vector, left, vector, right);
+            if (order != 0) {
+                return key.isDescending() ? -order : order;
+            }
+        }
+        return 0;
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        // Computing a result copies the rows of a group once more.
+        return 2 * rows.getRetainedBytes() + (previousRows.length + 2L * lastRows.length) * Integer.BYTES;
+    }
+}

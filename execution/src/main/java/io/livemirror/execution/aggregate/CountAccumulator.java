@@ -1,0 +1,72 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** {@code count(*)} and {@code count(value)}. */
+final class CountAccumulator implements Accumulator {
+    private long[] counts = {};
+
+    @Override
+    public void ensureCapacity(int groupCount) {
+        counts = GroupArrays.ensureLength(counts, groupCount);
+    }
+
+    @Override
+    public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        addToCounts(groupIds, getNulls(arguments), rowCount, 1);
+    }
+
+    @Override
+    public void addRowsToFirstGroup(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        boolean[] nulls = getNulls(arguments);
+        int nullCount = 0;
+        for (int rowIndex = 0; nulls != null && rowIndex < rowCount; rowIndex++) {
+            nullCount += nulls[rowIndex] ? 1 : 0;
+        }
+        counts[0] += rowCount - nullCount;
+    }
+
+    @Override
+    public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        addToCounts(groupIds, getNulls(arguments), rowCount, -1);
+        return true;
+    }
+
+    private static boolean @Nullable [] getNulls(ColumnVector[] arguments) {
+        return arguments.length == 0 ? null : arguments[0].nulls();
+    }
+
+    private void addToCounts(int[] groupIds, boolean @Nullable [] nulls, int rowCount, long increment) {
+        long[] target = counts;
+        if (nulls == null) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                target[groupIds[rowIndex]] += increment;
+            }
+        } else {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                target[groupIds[rowIndex]] += increment & ((nulls[rowIndex] ? 1 : 0) - 1);
+            }
+        }
+    }
+
+    @Override
+    public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
+        long[] stateCounts = ((LongVector) states[0]).values();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            counts[groupIds[rowIndex]] += stateCounts[rowIndex];
+        }
+    }
+
+    @Override
+    public ColumnVector computeResults(int firstGroupId, int count) {
+        return new LongVector(Arrays.copyOfRange(counts, firstGroupId, firstGroupId + count), null);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return (long) counts.length * Long.BYTES;
+    }
+}

@@ -1,0 +1,164 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.VectorBuilder;
+import java.util.Arrays;
+
+/**
+ * {@code min} and {@code max}, and thereby {@code bool_and} and {@code bool_or}. Longs of one scale that sort as integers
+ * are kept in an array; any other value is kept as a vector of one row.
+ */
+final class ExtremumAccumulator implements Accumulator {
+    private static final int NO_SCALE = -1;
+    private static final int VECTOR_OVERHEAD_BYTES = 112;
+
+    private final DataType type;
+    /** XOR with all ones reverses the order, so that one loop computes the maximum or the minimum. */
+    private final long orderMask;
+
+    private final SparseStates<ColumnVector> others = new SparseStates<>();
+    private long[] maximums = {};
+    private boolean[] hasLong = {};
+    private int scale = NO_SCALE;
+
+    ExtremumAccumulator(DataType type, boolean isMaximum) {
+        this.type = type;
+        orderMask = isMaximum ? 0 : -1;
+    }
+
+    @Override
+    public void ensureCapacity(int groupCount) {
+        int previousLength = maximums.length;
+        maximums = GroupArrays.ensureLength(maximums, groupCount);
+        hasLong = GroupArrays.ensureLength(hasLong, groupCount);
+        Arrays.fill(maximums, previousLength, maximums.length, Long.MIN_VALUE);
+    }
+
+    @Override
+    public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        if (arguments[0] instanceof LongVector longs && acceptLongs(longs)) {
+            addLongs(groupIds, longs, rowCount);
+            return;
+        }
+        ColumnVector vector = arguments[0];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            ColumnVector current = others.findState(groupIds[rowIndex]);
+            if (!vector.isNull(rowIndex) && (current == null || isAtLeastAsExtreme(vector, rowIndex, current))) {
+                replaceOther(groupIds[rowIndex], vector, rowIndex);
+            }
+        }
+    }
+
+    private void addLongs(int[] groupIds, LongVector vector, int rowCount) {
+        long[] values = vector.values();
+        boolean[] nulls = vector.nulls();
+        long[] current = maximums;
+        long mask = orderMask;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int groupId = groupIds[rowIndex];
+            long key = values[rowIndex] ^ mask;
+            // A new extremum is rare, so the branch is predicted and the state is seldom written.
+            if ((key > current[groupId] || key == Long.MIN_VALUE) && (nulls == null || !nulls[rowIndex])) {
+                current[groupId] = Math.max(key, current[groupId]);
+                hasLong[groupId] = true;
+            }
+        }
+    }
+
+    @Override
+    public void addRowsToFirstGroup(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        if (rowCount == 0
+                || !(arguments[0] instanceof LongVector longs)
+                || longs.nulls() != null
+                || !acceptLongs(longs)) {
+            addRows(groupIds, arguments, rowCount);
+            return;
+        }
+        long[] values = longs.values();
+        long mask = orderMask;
+        long maximum = maximums[0];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            maximum = Math.max(maximum, values[rowIndex] ^ mask);
+        }
+        maximums[0] = maximum;
+        hasLong[0] = true;
+    }
+
+    /** Removing a row changes nothing unless the row holds its group's extremum. */
+    @Override
+    public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        ColumnVector vector = arguments[0];
+        long[] longs = vector instanceof LongVector values && acceptLongs(values) ? values.values() : null;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int groupId = groupIds[rowIndex];
+            if (vector.isNull(rowIndex)) {
+                continue;
+            }
+            ColumnVector other = others.findState(groupId);
+            if (longs != null && other == null) {
+                if ((longs[rowIndex] ^ orderMask) >= maximums[groupId]) {
+                    return false;
+                }
+            } else if (other == null || hasLong[groupId] || isAtLeastAsExtreme(vector, rowIndex, other)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean acceptLongs(LongVector vector) {
+        if (scale == NO_SCALE && !type.kind().isFloatingPoint()) {
+            scale = vector.scale();
+        }
+        return scale == vector.scale();
+    }
+
+    private boolean isAtLeastAsExtreme(ColumnVector vector, int rowIndex, ColumnVector current) {
+        int order = ValueOrder.compare(type, vector, rowIndex, current, 0);
+        return orderMask == 0 ? order >= 0 : order <= 0;
+    }
+
+    private void replaceOther(int groupId, ColumnVector vector, int rowIndex) {
+        if (vector instanceof LongVector longs) {
+            others.setState(groupId, longs.select(new int[] {rowIndex}, 1), VECTOR_OVERHEAD_BYTES);
+        } else {
+            byte[] bytes = Values.copyBytes(vector, rowIndex);
+            BytesVector copy = new BytesVector(bytes, new int[1], new int[] {bytes.length}, null);
+            others.setState(groupId, copy, VECTOR_OVERHEAD_BYTES + bytes.length);
+        }
+    }
+
+    @Override
+    public ColumnVector computeResults(int firstGroupId, int count) {
+        long[] values = new long[count];
+        boolean[] nulls = new boolean[count];
+        for (int index = 0; index < count; index++) {
+            nulls[index] = !hasLong[firstGroupId + index];
+            values[index] = nulls[index] ? 0 : maximums[firstGroupId + index] ^ orderMask;
+        }
+        LongVector longs = new LongVector(values, nulls, Math.max(scale, 0));
+        if (others.isEmpty() && scale != NO_SCALE) {
+            return longs;
+        }
+        VectorBuilder results = new VectorBuilder(type, count);
+        for (int index = 0; index < count; index++) {
+            ColumnVector other = others.findState(firstGroupId + index);
+            if (other == null || (!nulls[index] && isAtLeastAsExtreme(longs, index, other))) {
+                results.appendValue(longs, index);
+            } else {
+                results.appendValue(other, 0);
+            }
+        }
+        return results.build();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return (Long.BYTES + 1L) * maximums.length + others.getRetainedBytes();
+    }
+}

@@ -1,0 +1,263 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.StringInterner;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.execution.aggregate.KeyColumn.Input;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the distinct combinations of key values from 0, in order of first appearance. While the product of the keys'
+ * ranges is small, a combination's position in that product indexes an array directly. Otherwise it is hashed.
+ */
+final class GroupTable {
+    private static final int MIN_DIRECT_LIMIT = 1 << 16;
+    private static final int MAX_DIRECT_LIMIT = 1 << 26;
+    /** A direct index with this many elements per group takes about the memory of a hash table. */
+    private static final int DIRECT_SLOTS_PER_GROUP = 8;
+    /** A hash table of more slots exceeds the L2 cache, so its slots are loaded ahead of the probes. */
+    private static final int MIN_PREFETCH_SLOT_COUNT = 1 << 15;
+
+    private static final long NULL_SALT = 0x6A09E667F3BCC909L;
+    /** Shared by a thread's tables, because the aggregate cache holds thousands of small ones. */
+    private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
+
+    private final KeyColumn[] columns;
+    private int groupCount;
+    /** The range of each key in the direct index, or null while the table hashes. */
+    private KeyRange @Nullable [] ranges;
+    /** Each combination's group id plus one, or 0. */
+    private int[] directSlots = {};
+    /** Open addressing; a slot holds 32 hash bits above a group id plus one, or 0. */
+    private long[] hashSlots = {};
+
+    private static final class Workspace {
+        int[][] codes = {};
+        long[] hashes = {};
+        /** Keeps the compiler from removing the loads that only fill the cache. */
+        @SuppressWarnings("UnusedVariable")
+        long prefetchedBits;
+
+        void reserve(int columnCount, int rowCount) {
+            if (codes.length < columnCount || hashes.length < rowCount) {
+                hashes = GroupArrays.ensureLength(hashes, rowCount);
+                codes = new int[Math.max(codes.length, columnCount)][hashes.length];
+            }
+        }
+    }
+
+    GroupTable(List<DataType> types) {
+        columns = types.stream().map(KeyColumn::new).toArray(KeyColumn[]::new);
+    }
+
+    int getGroupCount() {
+        return groupCount;
+    }
+
+    /** Stores the group id of each row in {@code groupIds}, and creates the groups that are new. */
+    void assignGroups(ColumnVector[] keys, int rowCount, int[] groupIds) {
+        if (rowCount == 0) {
+            return;
+        }
+        Workspace workspace = WORKSPACES.get();
+        workspace.reserve(columns.length, rowCount);
+        Input[] inputs = new Input[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            inputs[index] = columns[index].convertValues(keys[index], rowCount, workspace.codes[index]);
+        }
+        if (ranges != null || groupCount == 0 || (groupCount + rowCount) * 2L > hashSlots.length) {
+            chooseIndex(inputs, rowCount);
+        }
+        if (ranges != null) {
+            lookUpDirectly(ranges, inputs, rowCount, groupIds);
+        } else {
+            lookUpByHash(inputs, rowCount, groupIds, workspace);
+        }
+    }
+
+    ColumnVector readKeys(int columnIndex, int firstGroupId, int count) {
+        return columns[columnIndex].readValues(firstGroupId, count);
+    }
+
+    long getRetainedBytes() {
+        long byteCount = (long) directSlots.length * Integer.BYTES + (long) hashSlots.length * Long.BYTES;
+        for (KeyColumn column : columns) {
+            byteCount += column.getRetainedBytes();
+        }
+        return byteCount;
+    }
+
+    /** Makes the direct index cover the batch, or makes the hash table large enough for it. */
+    private void chooseIndex(Input[] inputs, int rowCount) {
+        KeyRange[] required = new KeyRange[columns.length];
+        boolean isCovered = ranges != null;
+        double slotCount = 1;
+        for (int index = 0; index < columns.length; index++) {
+            KeyRange batchRange = columns[index].findRange(inputs[index], rowCount);
+            if (ranges == null) {
+                required[index] = batchRange.merge(columns[index].findGroupRange(groupCount));
+            } else {
+                isCovered &= ranges[index].contains(batchRange);
+                required[index] = ranges[index].growToContain(batchRange);
+            }
+            slotCount *= required[index].countKeys() + 1.0;
+        }
+        if (isCovered) {
+            return;
+        }
+        // An existing direct index is kept for longer, so that the table does not alternate between the two.
+        long slotsPerGroup = ranges == null ? DIRECT_SLOTS_PER_GROUP : 3 * DIRECT_SLOTS_PER_GROUP;
+        if (slotCount <= Math.clamp(slotsPerGroup * groupCount, MIN_DIRECT_LIMIT, MAX_DIRECT_LIMIT)) {
+            buildDirectIndex(required, (int) slotCount);
+        } else {
+            buildHashTable(groupCount + rowCount);
+        }
+    }
+
+    private void buildDirectIndex(KeyRange[] newRanges, int slotCount) {
+        ranges = newRanges;
+        hashSlots = new long[0];
+        directSlots = new int[slotCount];
+        for (int groupId = 0; groupId < groupCount; groupId++) {
+            int position = 0;
+            for (int index = 0; index < columns.length; index++) {
+                KeyColumn column = columns[index];
+                int digit = column.isGroupNull(groupId)
+                        ? 0
+                        : (int) (column.getGroupKey(groupId) - newRanges[index].minimum()) + 1;
+                position = position * (newRanges[index].countKeys() + 1) + digit;
+            }
+            directSlots[position] = groupId + 1;
+        }
+    }
+
+    private void lookUpDirectly(KeyRange[] keyRanges, Input[] inputs, int rowCount, int[] groupIds) {
+        for (int index = 0; index < columns.length; index++) {
+            // A radix of 0 discards what the array held before the first column.
+            int radix = index == 0 ? 0 : keyRanges[index].countKeys() + 1;
+            appendDigits(inputs[index], (int) keyRanges[index].minimum() - 1, radix, rowCount, groupIds);
+        }
+        int rowIndex = replacePositions(directSlots, groupIds, 0, rowCount);
+        while (rowIndex < rowCount) {
+            directSlots[groupIds[rowIndex]] = addGroup(inputs, rowIndex) + 1;
+            rowIndex = replacePositions(directSlots, groupIds, rowIndex, rowCount);
+        }
+    }
+
+    /** Appends each row's {@code key - origin}, or 0 for null, to its position as a digit in {@code radix}. */
+    private static void appendDigits(Input input, int origin, int radix, int rowCount, int[] positions) {
+        long[] longs = input.longs();
+        boolean[] nulls = input.nulls();
+        if (longs == null) {
+            int[] codes = input.codes();
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                positions[rowIndex] = positions[rowIndex] * radix + codes[rowIndex] - origin;
+            }
+        } else if (nulls == null) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                positions[rowIndex] = positions[rowIndex] * radix + (int) longs[rowIndex] - origin;
+            }
+        } else {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                int presenceMask = (nulls[rowIndex] ? 1 : 0) - 1;
+                positions[rowIndex] = positions[rowIndex] * radix + (((int) longs[rowIndex] - origin) & presenceMask);
+            }
+        }
+    }
+
+    /** Replaces positions with group ids until one has no group, and returns its index, or {@code to}. */
+    private static int replacePositions(int[] slots, int[] positions, int from, int to) {
+        for (int rowIndex = from; rowIndex < to; rowIndex++) {
+            int slot = slots[positions[rowIndex]];
+            if (slot == 0) {
+                return rowIndex;
+            }
+            positions[rowIndex] = slot - 1;
+        }
+        return to;
+    }
+
+    private void buildHashTable(int capacity) {
+        int slotCount = GroupArrays.computeLength(0, Long.highestOneBit(2L * capacity - 1) << 1);
+        if (hashSlots.length > 0) {
+            while (hashSlots.length < slotCount) {
+                hashSlots = StringInterner.growSlots(hashSlots);
+            }
+            return;
+        }
+        ranges = null;
+        directSlots = new int[0];
+        hashSlots = new long[slotCount];
+        for (int groupId = 0; groupId < groupCount; groupId++) {
+            long hash = 0;
+            for (KeyColumn column : columns) {
+                hash = combineHash(hash, column.getGroupKey(groupId), column.isGroupNull(groupId));
+            }
+            int slotIndex = (int) hash & (slotCount - 1);
+            while (hashSlots[slotIndex] != 0) {
+                slotIndex = (slotIndex + 1) & (slotCount - 1);
+            }
+            hashSlots[slotIndex] = hash << Integer.SIZE | (groupId + 1);
+        }
+    }
+
+    private static long combineHash(long hash, long key, boolean isNull) {
+        return ByteArrays.mixBits(hash + (isNull ? NULL_SALT : key));
+    }
+
+    private void lookUpByHash(Input[] inputs, int rowCount, int[] groupIds, Workspace workspace) {
+        long[] hashes = workspace.hashes;
+        Arrays.fill(hashes, 0, rowCount, 0);
+        for (Input input : inputs) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                hashes[rowIndex] = combineHash(hashes[rowIndex], input.getKey(rowIndex), input.isNull(rowIndex));
+            }
+        }
+        long[] slots = hashSlots;
+        int mask = slots.length - 1;
+        if (slots.length >= MIN_PREFETCH_SLOT_COUNT) {
+            long bits = 0;
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                bits |= slots[(int) hashes[rowIndex] & mask];
+            }
+            workspace.prefetchedBits |= bits;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int hash = (int) hashes[rowIndex];
+            int slotIndex = hash & mask;
+            long slot = slots[slotIndex];
+            while (slot != 0
+                    && !((int) (slot >>> Integer.SIZE) == hash && matchesGroup((int) slot - 1, inputs, rowIndex))) {
+                slotIndex = (slotIndex + 1) & mask;
+                slot = slots[slotIndex];
+            }
+            if (slot == 0) {
+                slot = (long) hash << Integer.SIZE | (addGroup(inputs, rowIndex) + 1);
+                slots[slotIndex] = slot;
+            }
+            groupIds[rowIndex] = (int) slot - 1;
+        }
+    }
+
+    private boolean matchesGroup(int groupId, Input[] inputs, int rowIndex) {
+        if (!columns[0].matchesGroup(groupId, inputs[0], rowIndex)) {
+            return false;
+        }
+        for (int index = 1; index < columns.length; index++) {
+            if (!columns[index].matchesGroup(groupId, inputs[index], rowIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int addGroup(Input[] inputs, int rowIndex) {
+        for (int index = 0; index < columns.length; index++) {
+            columns[index].addGroup(groupCount, inputs[index], rowIndex);
+        }
+        return groupCount++;
+    }
+}

@@ -1,0 +1,196 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.BlockingOperator;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parallel aggregation. Each thread aggregates its own rows. Few groups are then merged by one thread. A thread with many
+ * groups, or without memory, moves its states to hash partitions, which can spill and are merged in parallel. If a call
+ * has no mergeable state, the input rows are partitioned instead.
+ */
+final class HashAggregation implements BlockingOperator {
+    private static final int MAX_THREAD_GROUP_COUNT = 1 << 19;
+    private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 1 << 14;
+    /** Smaller tables are not reserved, so that they need no atomic operation and never have to spill. */
+    private static final int MIN_RESERVED_BYTES = 1 << 17;
+    /** The memory of a table, relative to the bytes of its rows if all keys are distinct. */
+    private static final int TABLE_EXPANSION_FACTOR = 3;
+
+    private static final int MAX_PARTITION_LEVEL = 3;
+    private static final String PURPOSE = "an aggregation";
+
+    private final AggregateLayout layout;
+    private final boolean readsStates;
+    private final boolean writesStates;
+    private final boolean hasMergeableStates;
+    private final OperatorContext context;
+    private final List<ThreadSink> sinks = new ArrayList<>();
+    private @Nullable PartitionedRows partitions;
+
+    HashAggregation(AggregateLayout layout, boolean readsStates, boolean writesStates, OperatorContext context) {
+        this.layout = layout;
+        this.readsStates = readsStates;
+        this.writesStates = writesStates;
+        this.context = context;
+        hasMergeableStates = layout.hasMergeableStates();
+    }
+
+    @Override
+    public synchronized BatchSink createSink() {
+        ThreadSink sink = new ThreadSink();
+        sinks.add(sink);
+        return sink;
+    }
+
+    @Override
+    public synchronized MorselSource finishInput() {
+        if (partitions != null) {
+            sinks.forEach(ThreadSink::moveToPartitions);
+            PartitionedRows rows = partitions;
+            return MorselSource.ofReader(
+                    layout.groupColumns().isEmpty() ? 1 : PartitionedRows.PARTITION_COUNT,
+                    (partitionIndex, sink) -> aggregatePartition(rows, partitionIndex, sink::accept));
+        }
+        Aggregator merged = sinks.isEmpty() ? new Aggregator(layout) : sinks.getFirst().aggregator;
+        for (int index = 1; index < sinks.size(); index++) {
+            sinks.get(index).aggregator.writeOutput(true, merged::mergeStates);
+        }
+        return MorselSource.ofReader(
+                merged.getOutputBatchCount(),
+                (batchIndex, sink) -> sink.accept(merged.readOutput(batchIndex, writesStates)));
+    }
+
+    private synchronized boolean hasSeveralSinks() {
+        return sinks.size() > 1;
+    }
+
+    private synchronized PartitionedRows getPartitions() {
+        if (partitions == null) {
+            partitions = hasMergeableStates
+                    ? new PartitionedRows(
+                            layout.getStateTypes(),
+                            IntStream.range(0, layout.groupColumns().size())
+                                    .boxed()
+                                    .toList(),
+                            0,
+                            context)
+                    : new PartitionedRows(layout.inputTypes(), layout.groupColumns(), 0, context);
+        }
+        return partitions;
+    }
+
+    private void aggregatePartition(PartitionedRows rows, int partitionIndex, Consumer<Batch> output) {
+        long byteCount = rows.getByteCount(partitionIndex);
+        if (byteCount == 0 && !layout.groupColumns().isEmpty()) {
+            return;
+        }
+        try (MemoryReservation reservation = context.createReservation()) {
+            boolean fitsMemory =
+                    byteCount * TABLE_EXPANSION_FACTOR <= reservation.getLimitBytes() / 3 / context.getParallelism();
+            if (!fitsMemory
+                    && byteCount > MIN_RESERVED_BYTES / TABLE_EXPANSION_FACTOR
+                    && !layout.groupColumns().isEmpty()
+                    && rows.getLevel() < MAX_PARTITION_LEVEL) {
+                dividePartition(rows, partitionIndex, output);
+                return;
+            }
+            Aggregator aggregator = new Aggregator(layout);
+            rows.drainPartition(partitionIndex, batch -> {
+                if (hasMergeableStates) {
+                    aggregator.mergeStates(batch);
+                } else {
+                    aggregator.addRows(batch);
+                }
+                reservation.resize(computeReservedBytes(aggregator), PURPOSE);
+            });
+            aggregator.writeOutput(writesStates, output);
+        }
+    }
+
+    private void dividePartition(PartitionedRows rows, int partitionIndex, Consumer<Batch> output) {
+        try (PartitionedRows parts = rows.createNextLevel()) {
+            PartitionedRows.Writer writer = parts.createWriter();
+            rows.drainPartition(partitionIndex, writer::appendRows);
+            writer.flushBuffers();
+            for (int partIndex = 0; partIndex < PartitionedRows.PARTITION_COUNT; partIndex++) {
+                aggregatePartition(parts, partIndex, output);
+            }
+        }
+    }
+
+    private static long computeReservedBytes(Aggregator aggregator) {
+        long byteCount = aggregator.getRetainedBytes();
+        return byteCount < MIN_RESERVED_BYTES ? 0 : byteCount;
+    }
+
+    /** One thread's table, and its buffers for the partitions. */
+    private final class ThreadSink implements BatchSink {
+        private Aggregator aggregator = new Aggregator(layout);
+        private @Nullable MemoryReservation reservation;
+        private PartitionedRows.@Nullable Writer writer;
+
+        @Override
+        public void accept(Batch batch) {
+            if (!hasMergeableStates) {
+                getWriter().appendRows(batch);
+                return;
+            }
+            if (readsStates) {
+                aggregator.mergeStates(batch);
+            } else {
+                aggregator.addRows(batch);
+            }
+            if (!layout.groupColumns().isEmpty()
+                    && (aggregator.getGroupCount() > MAX_THREAD_GROUP_COUNT || !tryReserve())) {
+                moveToPartitions();
+            }
+        }
+
+        @Override
+        public void finish() {
+            if (writer != null || (aggregator.getGroupCount() > MAX_SERIAL_MERGE_GROUP_COUNT && hasSeveralSinks())) {
+                moveToPartitions();
+            }
+        }
+
+        private boolean tryReserve() {
+            long byteCount = computeReservedBytes(aggregator);
+            if (byteCount == 0) {
+                return true;
+            }
+            if (reservation == null) {
+                reservation = context.createReservation();
+            }
+            return reservation.tryResize(byteCount);
+        }
+
+        private PartitionedRows.Writer getWriter() {
+            if (writer == null) {
+                writer = getPartitions().createWriter();
+            }
+            return writer;
+        }
+
+        void moveToPartitions() {
+            if (hasMergeableStates && aggregator.getGroupCount() > 0) {
+                aggregator.writeOutput(true, getWriter()::appendRows);
+                aggregator = new Aggregator(layout);
+            }
+            if (reservation != null) {
+                reservation.tryResize(0);
+            }
+            if (writer != null) {
+                writer.flushBuffers();
+            }
+        }
+    }
+}

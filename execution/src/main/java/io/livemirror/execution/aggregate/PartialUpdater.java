@@ -1,0 +1,151 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.execution.aggregate.CachedPartial.Content;
+import io.livemirror.execution.expression.Evaluator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionCompiler;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.scan.ColumnRange;
+import io.livemirror.execution.scan.RowGroupScanner;
+import io.livemirror.storage.RowGroupView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's computation of a row group's partial aggregate: by a scan, or by correcting an earlier one. */
+final class PartialUpdater {
+    /** Reading scattered rows costs this many times more per row than scanning. */
+    private static final int SCATTERED_ROW_COST = 16;
+
+    private final ScanAggregate aggregate;
+    private final AggregateLayout layout;
+    private final RowGroupScanner scanner;
+    private final List<ColumnRange> ranges;
+    private final List<Evaluator[]> projections = new ArrayList<>();
+
+    /** A row group at the query's snapshot. */
+    record RowGroup(RowGroupView view, EncodedColumn[] columns, long timestamp) {}
+
+    PartialUpdater(ScanAggregate aggregate, AggregateLayout layout, OperatorContext context) {
+        this.aggregate = aggregate;
+        this.layout = layout;
+        scanner =
+                new RowGroupScanner(aggregate.shape().scan(), aggregate.shape().filter(), List.of(), context);
+        ranges = aggregate.listRanges(aggregate.timeRange());
+        for (List<Expression> expressions : aggregate.shape().projections()) {
+            projections.add(expressions.stream()
+                    .map(expression -> ExpressionCompiler.compile(expression, context.getEvaluationContext()))
+                    .toArray(Evaluator[]::new));
+        }
+    }
+
+    boolean canPrune(RowGroup rowGroup) {
+        return scanner.canPrune(rowGroup.columns, ranges);
+    }
+
+    Content computeContent(RowGroup rowGroup) {
+        Aggregator aggregator = new Aggregator(layout);
+        return addNewRows(rowGroup, aggregator, 0);
+    }
+
+    /** Modifies {@code previous} to match the row group. Returns null if a scan is needed or cheaper. */
+    @Nullable
+    Content correctContent(RowGroup rowGroup, Content previous) {
+        int rowCount = rowGroup.view.getRowCount();
+        boolean isEarlier = rowGroup.timestamp < previous.timestamp();
+        int[] changedRows = isEarlier
+                ? rowGroup.view.findDeletedRows(rowGroup.timestamp, previous.timestamp())
+                : rowGroup.view.findDeletedRows(previous.timestamp(), rowGroup.timestamp);
+        if (changedRows == null
+                || rowCount < previous.rowCount()
+                || changedRows.length > rowCount / SCATTERED_ROW_COST) {
+            return null;
+        }
+        Aggregator aggregator = previous.aggregator();
+        try {
+            Remover remover = new Remover(aggregator);
+            Arrays.sort(changedRows);
+            int changedCount = changedRows.length;
+            while (changedCount > 0 && changedRows[changedCount - 1] >= previous.rowCount()) {
+                changedCount--;
+            }
+            // At an earlier snapshot, the deleted rows are visible again.
+            scanner.scanListedRows(
+                    rowGroup.columns,
+                    aggregate.listRanges(previous.timeRange()),
+                    changedRows,
+                    changedCount,
+                    isEarlier ? createAdder(aggregator) : remover);
+            ColumnRange timeRange = aggregate.timeRange();
+            if (remover.isExact && timeRange != null && previous.timeRange() != null) {
+                scanDifference(rowGroup, timeRange, previous.timeRange(), previous.rowCount(), createAdder(aggregator));
+                scanDifference(rowGroup, previous.timeRange(), timeRange, previous.rowCount(), remover);
+            }
+            return remover.isExact ? addNewRows(rowGroup, aggregator, previous.rowCount()) : null;
+        } catch (LivemirrorException e) {
+            // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
+            if (e.getSqlState().getCode().startsWith("22")) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    private Content addNewRows(RowGroup rowGroup, Aggregator aggregator, int fromRow) {
+        int rowCount = rowGroup.view.getRowCount();
+        if (fromRow < rowCount) {
+            scanner.scanVisibleRows(
+                    rowGroup.view, rowGroup.columns, ranges, fromRow, rowCount, createAdder(aggregator));
+        }
+        scanner.reportScannedRows();
+        return new Content(aggregator, rowGroup.timestamp, rowCount, aggregate.timeRange());
+    }
+
+    /** Scans the visible rows below {@code rowCount} whose time is in {@code included} but not in {@code excluded}. */
+    private void scanDifference(
+            RowGroup rowGroup, ColumnRange included, ColumnRange excluded, int rowCount, BatchSink sink) {
+        for (ColumnRange part : included.subtract(excluded)) {
+            List<ColumnRange> partRanges = aggregate.listRanges(part);
+            if (!scanner.canPrune(rowGroup.columns, partRanges)) {
+                scanner.scanVisibleRows(rowGroup.view, rowGroup.columns, partRanges, 0, rowCount, sink);
+            }
+        }
+    }
+
+    private BatchSink createAdder(Aggregator aggregator) {
+        return batch -> aggregator.addRows(projectRows(batch));
+    }
+
+    private Batch projectRows(Batch batch) {
+        Batch input = batch;
+        for (Evaluator[] evaluators : projections) {
+            ColumnVector[] columns = new ColumnVector[evaluators.length];
+            for (int index = 0; index < columns.length; index++) {
+                columns[index] = evaluators[index].evaluate(input);
+            }
+            input = new Batch(columns, batch.rowCount());
+        }
+        return input;
+    }
+
+    /** Removes rows from an aggregator until one cannot be removed exactly. */
+    private final class Remover implements BatchSink {
+        private final Aggregator aggregator;
+        private boolean isExact = true;
+
+        Remover(Aggregator aggregator) {
+            this.aggregator = aggregator;
+        }
+
+        @Override
+        public void accept(Batch batch) {
+            isExact = isExact && aggregator.removeRows(projectRows(batch));
+        }
+    }
+}

@@ -1,0 +1,297 @@
+package io.livemirror.execution.scan;
+
+import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
+import static io.livemirror.core.encoding.EncodedColumn.BLOCK_SHIFT;
+
+import io.livemirror.core.encoding.BlockSelection;
+import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RuntimeFilter;
+import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.ScanFilter.NullTest;
+import io.livemirror.storage.RowGroupView;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One thread's scan of row groups. A block is skipped if its statistics allow, filtered as a bitmap on its encoded
+ * columns, and only then decoded. The rows of consecutive blocks fill one batch, however selective the filter is.
+ */
+public final class RowGroupScanner {
+    /** The blocks whose visibility is copied at once, and between which the scan yields to the scheduler. */
+    static final int CHUNK_BLOCK_COUNT = 64;
+
+    private final OperatorContext context;
+    private final List<DataType> columnTypes;
+    private final NullTest[] nullTests;
+    private final PredicateFilter[] predicates;
+    private final boolean[] isPredicateDeferred;
+    private final RuntimeFilter[] runtimeFilters;
+    private final VectorBuffer[] outputBuffers;
+    private final VectorBuffer longBuffer = new VectorBuffer(DataType.BIGINT);
+    private final BlockSelection selection = new BlockSelection();
+    private long[] visibility = {};
+    private int[] positions = {};
+    private int bufferedRowCount;
+    private long scannedRowCount;
+
+    /** Creates a scanner of all but the ranges of {@code filter}, which are arguments of each scan. */
+    public RowGroupScanner(
+            TableScan scan, ScanFilter filter, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
+        this.context = context;
+        this.runtimeFilters = runtimeFilters.toArray(RuntimeFilter[]::new);
+        columnTypes = PlanNodes.getColumnTypes(scan);
+        nullTests = filter.nullTests().toArray(NullTest[]::new);
+        predicates = new PredicateFilter[filter.predicates().size()];
+        Arrays.setAll(
+                predicates,
+                index -> new PredicateFilter(
+                        filter.predicates().get(index), columnTypes, context.getEvaluationContext()));
+        isPredicateDeferred = new boolean[predicates.length];
+        outputBuffers = new VectorBuffer[scan.outputColumnCount()];
+        Arrays.setAll(outputBuffers, column -> new VectorBuffer(columnTypes.get(column)));
+    }
+
+    /** Returns whether the statistics of the columns prove that no row passes. */
+    public boolean canPrune(EncodedColumn[] columns, List<ColumnRange> ranges) {
+        for (ColumnRange range : ranges) {
+            if (range.rejectsAll(columns[range.column()].getStatistics())) {
+                return true;
+            }
+        }
+        for (NullTest test : nullTests) {
+            if (test.isNullKept() && !columns[test.column()].getStatistics().hasNulls()) {
+                return true;
+            }
+        }
+        for (RuntimeFilter filter : runtimeFilters) {
+            ColumnStatistics statistics = columns[filter.getColumn()].getStatistics();
+            if (canApply(filter, statistics) && getRange(filter).rejectsAll(statistics)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Outputs the visible rows in {@code [fromRow, toRow)} that pass the filters. */
+    public void scanVisibleRows(
+            RowGroupView view,
+            EncodedColumn[] columns,
+            List<ColumnRange> ranges,
+            int fromRow,
+            int toRow,
+            BatchSink sink) {
+        // A scan that failed may have left rows.
+        discardRows();
+        int endBlockIndex = EncodedColumn.countBlocks(toRow);
+        int chunkStart = 0;
+        int chunkEnd = 0;
+        for (int blockIndex = fromRow >>> BLOCK_SHIFT; blockIndex < endBlockIndex; blockIndex++) {
+            if (canSkipBlock(columns, ranges, blockIndex)) {
+                continue;
+            }
+            if (blockIndex >= chunkEnd) {
+                chunkStart = blockIndex;
+                chunkEnd = Math.min(endBlockIndex, chunkStart + CHUNK_BLOCK_COUNT);
+                context.yieldToScheduler();
+                copyVisibility(view, chunkStart << BLOCK_SHIFT, Math.min(toRow, chunkEnd << BLOCK_SHIFT));
+            }
+            int firstRow = blockIndex << BLOCK_SHIFT;
+            int wordOffset = (blockIndex - chunkStart) * BlockSelection.WORD_COUNT;
+            selection.load(
+                    visibility,
+                    wordOffset,
+                    Math.max(0, fromRow - firstRow),
+                    Math.min(BLOCK_ROW_COUNT, toRow - firstRow));
+            scannedRowCount += selection.getCount();
+            if (filterBlock(columns, ranges, blockIndex)) {
+                decodeBlock(columns, blockIndex, sink);
+            }
+        }
+        flushRows(sink);
+    }
+
+    /**
+     * Outputs those of the first {@code count} ascending {@code rowIndexes} that pass the filters, visible or not. It
+     * reads a column at a time across blocks, so that the cache misses of scattered rows overlap.
+     */
+    public void scanListedRows(
+            EncodedColumn[] columns, List<ColumnRange> ranges, int[] rowIndexes, int count, BatchSink sink) {
+        discardRows();
+        scannedRowCount += count;
+        for (int from = 0; from < count; from += BLOCK_ROW_COUNT) {
+            int[] rows = Arrays.copyOfRange(rowIndexes, from, Math.min(count, from + BLOCK_ROW_COUNT));
+            int rowCount = rows.length;
+            for (ColumnRange range : ranges) {
+                rowCount = filterRows(columns[range.column()], range, rows, rowCount);
+            }
+            for (NullTest test : nullTests) {
+                rowCount = filterRows(columns[test.column()], test, rows, rowCount);
+            }
+            for (int index = 0; index < predicates.length && rowCount > 0; index++) {
+                rowCount = predicates[index].filterRows(columns, rows, rowCount);
+            }
+            for (int column = 0; column < outputBuffers.length; column++) {
+                columns[column].gather(rows, 0, rowCount, outputBuffers[column]);
+            }
+            bufferedRowCount = rowCount;
+            flushRows(sink);
+        }
+    }
+
+    /** Adds the rows examined since the last call to the query's counter. */
+    public void reportScannedRows() {
+        context.addCounter("Rows scanned", scannedRowCount);
+        scannedRowCount = 0;
+    }
+
+    private void copyVisibility(RowGroupView view, int fromRow, int toRow) {
+        int wordCount = Math.ceilDiv(toRow - fromRow, Long.SIZE);
+        if (visibility.length < wordCount) {
+            visibility = new long[Math.min(2 * wordCount, CHUNK_BLOCK_COUNT * BlockSelection.WORD_COUNT)];
+        }
+        view.copyVisibility(fromRow / Long.SIZE, wordCount, visibility);
+    }
+
+    private boolean canSkipBlock(EncodedColumn[] columns, List<ColumnRange> ranges, int blockIndex) {
+        for (int index = 0; index < ranges.size(); index++) {
+            ColumnRange range = ranges.get(index);
+            if (range.rejectsAll(columns[range.column()].getBlockStatistics(blockIndex))) {
+                return true;
+            }
+        }
+        for (RuntimeFilter filter : runtimeFilters) {
+            ColumnStatistics statistics = columns[filter.getColumn()].getBlockStatistics(blockIndex);
+            if (canApply(filter, statistics) && getRange(filter).rejectsAll(statistics)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Applies the filters from the cheapest to the most expensive, and returns whether a row is left. */
+    private boolean filterBlock(EncodedColumn[] columns, List<ColumnRange> ranges, int blockIndex) {
+        for (int index = 0; index < runtimeFilters.length && hasRows(); index++) {
+            RuntimeFilter filter = runtimeFilters[index];
+            if (canApply(filter, columns[filter.getColumn()].getBlockStatistics(blockIndex))) {
+                applyRange(columns, getRange(filter), blockIndex);
+            }
+        }
+        for (int index = 0; index < nullTests.length && hasRows(); index++) {
+            NullTest test = nullTests[index];
+            columns[test.column()].getBlock(blockIndex).filterNulls(test.isNullKept(), selection);
+        }
+        for (int index = 0; index < predicates.length && hasRows(); index++) {
+            isPredicateDeferred[index] = !predicates[index].tryFilterEncoded(columns, blockIndex, selection);
+        }
+        for (int index = 0; index < ranges.size() && hasRows(); index++) {
+            applyRange(columns, ranges.get(index), blockIndex);
+        }
+        for (int index = 0; index < runtimeFilters.length && hasRows(); index++) {
+            applyValueFilter(runtimeFilters[index], columns[runtimeFilters[index].getColumn()], blockIndex);
+        }
+        // These can fail, so they run last and in their written order, after the conjuncts that guard them.
+        for (int index = 0; index < predicates.length && hasRows(); index++) {
+            if (isPredicateDeferred[index]) {
+                predicates[index].filterDecoded(columns, blockIndex, selection);
+            }
+        }
+        return hasRows();
+    }
+
+    private boolean hasRows() {
+        return selection.getCount() > 0;
+    }
+
+    private void applyRange(EncodedColumn[] columns, ColumnRange range, int blockIndex) {
+        EncodedColumn column = columns[range.column()];
+        if (!range.acceptsAll(column.getBlockStatistics(blockIndex))) {
+            range.filterBlock(column.getBlock(blockIndex), selection);
+        }
+    }
+
+    private void applyValueFilter(RuntimeFilter filter, EncodedColumn column, int blockIndex) {
+        if (!filter.hasValueFilter() || !canApply(filter, column.getBlockStatistics(blockIndex))) {
+            return;
+        }
+        if (positions.length == 0) {
+            positions = new int[BLOCK_ROW_COUNT];
+        }
+        longBuffer.reset();
+        column.getBlock(blockIndex).decodeSelected(selection, longBuffer);
+        long[] values = ((LongVector) longBuffer.toVector()).values();
+        selection.retainPositions(positions, filter.filterValues(values, selection.getCount(), positions));
+    }
+
+    private static boolean canApply(RuntimeFilter filter, ColumnStatistics statistics) {
+        return !(statistics.hasNulls() && filter.acceptsNull());
+    }
+
+    private static ColumnRange getRange(RuntimeFilter filter) {
+        return ColumnRange.ofBounds(filter.getColumn(), filter.getMinimum(), filter.getMaximum());
+    }
+
+    private int filterRows(EncodedColumn column, ColumnRange range, int[] rows, int count) {
+        if (range.acceptsAll(column.getStatistics())) {
+            return count;
+        }
+        longBuffer.reset();
+        column.gather(rows, 0, count, longBuffer);
+        LongVector vector = (LongVector) longBuffer.toVector();
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            rows[keptCount] = rows[index];
+            keptCount += range.acceptsValue(vector.values()[index]) && !vector.isNull(index) ? 1 : 0;
+        }
+        return keptCount;
+    }
+
+    private static int filterRows(EncodedColumn column, NullTest test, int[] rows, int count) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            rows[keptCount] = rows[index];
+            keptCount += column.isNull(rows[index]) == test.isNullKept() ? 1 : 0;
+        }
+        return keptCount;
+    }
+
+    private void decodeBlock(EncodedColumn[] columns, int blockIndex, BatchSink sink) {
+        if (bufferedRowCount + selection.getCount() > Batch.TARGET_ROW_COUNT) {
+            flushRows(sink);
+        }
+        for (int column = 0; column < outputBuffers.length; column++) {
+            columns[column].getBlock(blockIndex).decodeSelected(selection, outputBuffers[column]);
+        }
+        bufferedRowCount += selection.getCount();
+        if (bufferedRowCount >= Batch.TARGET_ROW_COUNT / 2) {
+            flushRows(sink);
+        }
+    }
+
+    private void flushRows(BatchSink sink) {
+        if (bufferedRowCount == 0) {
+            return;
+        }
+        ColumnVector[] vectors = new ColumnVector[outputBuffers.length];
+        for (int column = 0; column < vectors.length; column++) {
+            vectors[column] = outputBuffers[column].toVector();
+        }
+        sink.accept(new Batch(vectors, bufferedRowCount));
+        discardRows();
+    }
+
+    private void discardRows() {
+        bufferedRowCount = 0;
+        for (VectorBuffer buffer : outputBuffers) {
+            buffer.reset();
+        }
+    }
+}

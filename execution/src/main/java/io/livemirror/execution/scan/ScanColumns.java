@@ -1,0 +1,35 @@
+package io.livemirror.execution.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.encoding.ColumnAdapter;
+import io.livemirror.core.encoding.ConstantColumn;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.storage.RowGroupReader;
+
+/** Resolves the columns of a scan in a row group. */
+public final class ScanColumns {
+    private ScanColumns() {}
+
+    /** Returns one column per column id of {@code scan}, valid until {@code reader} is closed. */
+    public static EncodedColumn[] openColumns(
+            TableScan scan, PinnedSource source, RowGroupReader reader, int rowCount) {
+        TableSchema table = scan.table();
+        EncodedColumn[] columns = new EncodedColumn[scan.columnIds().size()];
+        for (int index = 0; index < columns.length; index++) {
+            int columnId = scan.columnIds().get(index);
+            if (columnId == TableScan.SOURCE_COLUMN_ID) {
+                columns[index] =
+                        ConstantColumn.ofBytes(DataType.TEXT, source.name().getBytes(UTF_8), rowCount);
+            } else {
+                ColumnSchema schema = table.columns().get(table.findColumnIndex(columnId));
+                columns[index] = ColumnAdapter.adaptColumn(reader.findColumn(columnId), schema, rowCount);
+            }
+        }
+        return columns;
+    }
+}

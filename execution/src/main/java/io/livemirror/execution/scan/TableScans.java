@@ -1,0 +1,85 @@
+package io.livemirror.execution.scan;
+
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RuntimeFilter;
+import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.storage.RowGroupReader;
+import io.livemirror.storage.RowGroupView;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order. */
+public final class TableScans implements MorselSource {
+    private static final int MORSEL_ROW_COUNT = 4 * RowGroupScanner.CHUNK_BLOCK_COUNT * EncodedColumn.BLOCK_ROW_COUNT;
+
+    private final TableScan scan;
+    private final ScanFilter filter;
+    private final List<RuntimeFilter> runtimeFilters;
+    private final OperatorContext context;
+    private final List<Morsel> morsels = new ArrayList<>();
+
+    private record Morsel(PinnedSource source, RowGroupView view, int fromRow, int toRow) {}
+
+    private TableScans(TableScan scan, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
+        this.scan = scan;
+        this.runtimeFilters = runtimeFilters;
+        this.context = context;
+        filter = ScanFilter.analyzeFilter(scan);
+    }
+
+    public static MorselSource open(
+            TableScan scan, List<PinnedSource> sources, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
+        TableScans source = new TableScans(scan, runtimeFilters, context);
+        source.listMorsels(sources);
+        return source;
+    }
+
+    /** Returns whether the scan's filter names primary keys, so that the index selects its row groups. */
+    public static boolean isKeyLookup(TableScan scan) {
+        return KeyLookups.findKeys(scan) != null;
+    }
+
+    private void listMorsels(List<PinnedSource> sources) {
+        Batch keys = KeyLookups.findKeys(scan);
+        int tableId = scan.table().id();
+        for (PinnedSource source : sources) {
+            for (RowGroupView view : keys == null
+                    ? source.pin().getRowGroups(tableId)
+                    : source.pin().findRowGroups(tableId, keys)) {
+                int rowCount = view.getRowCount();
+                for (int fromRow = 0; fromRow < rowCount; fromRow += MORSEL_ROW_COUNT) {
+                    morsels.add(new Morsel(source, view, fromRow, Math.min(rowCount, fromRow + MORSEL_ROW_COUNT)));
+                }
+            }
+        }
+    }
+
+    @Override
+    public int getMorselCount() {
+        return morsels.size();
+    }
+
+    @Override
+    public Reader createReader() {
+        RowGroupScanner scanner = new RowGroupScanner(scan, filter, runtimeFilters, context);
+        return (morselIndex, sink) -> scanMorsel(morsels.get(morselIndex), scanner, sink);
+    }
+
+    private void scanMorsel(Morsel morsel, RowGroupScanner scanner, BatchSink sink) {
+        try (RowGroupReader reader = morsel.view.openReader()) {
+            EncodedColumn[] columns = ScanColumns.openColumns(scan, morsel.source, reader, morsel.view.getRowCount());
+            boolean isPruned = scanner.canPrune(columns, filter.ranges());
+            if (morsel.fromRow == 0) {
+                context.addCounter(isPruned ? "Row groups pruned" : "Row groups scanned", 1);
+            }
+            if (!isPruned) {
+                scanner.scanVisibleRows(morsel.view, columns, filter.ranges(), morsel.fromRow, morsel.toRow, sink);
+                scanner.reportScannedRows();
+            }
+        }
+    }
+}

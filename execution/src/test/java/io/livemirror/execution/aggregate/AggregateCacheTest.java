@@ -1,0 +1,164 @@
+package io.livemirror.execution.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.time.Clock;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.And;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.operator.BlockingOperator;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.plan.AggregateCall;
+import io.livemirror.execution.plan.PlanNode.Aggregate;
+import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.ModelTable;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.scan.RandomFilters;
+import io.livemirror.execution.scan.TableScans;
+import io.livemirror.execution.scan.ThreadedContext;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AggregateCacheTest {
+    private static final List<List<Integer>> GROUPINGS =
+            List.of(List.of(), List.of(1), List.of(2), List.of(1, 7), List.of(6, 2));
+    private static final List<AggregateCall> CALLS = List.of(
+            createCall("count", AggregateCall.NO_FILTER),
+            createCall("count", ModelTable.FLAG.index(), ModelTable.AMOUNT),
+            createCall("sum", AggregateCall.NO_FILTER, ModelTable.AMOUNT),
+            createCall("avg", ModelTable.FLAG.index(), ModelTable.HUB),
+            createCall("stddev", AggregateCall.NO_FILTER, ModelTable.HUB),
+            createCall("max", AggregateCall.NO_FILTER, ModelTable.AMOUNT),
+            createCall("min", AggregateCall.NO_FILTER, ModelTable.CODE),
+            createCall("bit_xor", AggregateCall.NO_FILTER, ModelTable.ID));
+
+    @TempDir
+    Path directory;
+
+    /** Rows change, row groups are rewritten, and both the snapshot and the time bounds move in either direction. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void cachedAnswerEqualsScan(int seed) {
+        Random random = new Random(seed);
+        ModelTable table = new ModelTable(seed);
+        table.commitChanges(5000, 0);
+        table.startRowGroup();
+        table.commitChanges(2500, 0);
+        List<Aggregate> templates = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            Expression filter = new RandomFilters(random).generateFilter(index % 3);
+            templates.add(createAggregate(
+                    filter,
+                    GROUPINGS.get(random.nextInt(GROUPINGS.size())),
+                    List.of(CALLS.get(random.nextInt(CALLS.size())), CALLS.get(random.nextInt(5)))));
+        }
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        long bound = 3_000_000;
+        for (int step = 0; step < 40; step++) {
+            long latest = table.commitChanges(random.nextInt(200), random.nextInt(step % 10 == 9 ? 900 : 60));
+            switch (random.nextInt(10)) {
+                case 0 -> table.startRowGroup();
+                case 1 -> table.rewriteRowGroup();
+                default -> {}
+            }
+            bound += random.nextInt(300_000) - 100_000;
+            for (int index = 0; index < templates.size(); index++) {
+                if (random.nextInt(4) == 0) {
+                    continue;
+                }
+                Aggregate node = index % 2 == 0 ? templates.get(index) : addTimeBounds(templates.get(index), bound);
+                List<PinnedSource> sources = List.of(table.pinSource(1, latest - random.nextInt(3)));
+                MorselSource cached = Aggregations.tryRunOverScan(node, sources, context);
+                if (cached != null) {
+                    assertThat(formatRows(cached, node))
+                            .as("step %d of %s", step, node)
+                            .isEqualTo(scanRows(node, sources));
+                }
+            }
+        }
+        assertThat(context.getCounter("Row groups cached")).isGreaterThan(300);
+    }
+
+    @Test
+    void refreshReadsOnlyChangedRows() {
+        ModelTable table = new ModelTable(4);
+        Aggregate node = createAggregate(null, List.of(2), CALLS.subList(0, 2));
+        long snapshot = table.commitChanges(10_000, 0);
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        assertThat(Aggregations.tryRunOverScan(node, List.of(table.pinSource(1, snapshot)), context))
+                .isNull();
+        Aggregations.tryRunOverScan(node, List.of(table.pinSource(1, snapshot)), context);
+        assertThat(context.getCounter("Rows scanned")).isEqualTo(10_000);
+
+        Aggregations.tryRunOverScan(node, List.of(table.pinSource(1, table.commitChanges(30, 20))), context);
+        assertThat(context.getCounter("Rows scanned")).isBetween(10_030L, 10_050L);
+    }
+
+    @Test
+    void memoryStaysWithinLimit() {
+        long limitBytes = 200_000;
+        AggregateCache cache = new AggregateCache(limitBytes, Clock.SYSTEM);
+        ModelTable table = new ModelTable(5);
+        List<PinnedSource> sources = List.of(table.pinSource(1, table.commitChanges(3000, 0)));
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        for (int index = 0; index < 200; index++) {
+            Expression filter =
+                    ExpressionResolver.resolveOperator(">", ModelTable.ID, Literal.ofLong(DataType.BIGINT, index));
+            ScanAggregate aggregate = ScanAggregate.tryCreate(
+                    createAggregate(filter, List.of(2), CALLS.subList(0, 3)), EvaluationContext.UTC);
+            assertThat(cache.findQuery(aggregate)).isNull();
+            context.runPipeline(new CachedScan(aggregate, cache.findQuery(aggregate), sources, context), () -> _ -> {});
+            assertThat(cache.getRetainedBytes()).isBetween(1L, limitBytes);
+        }
+    }
+
+    private static AggregateCall createCall(String name, int filterColumn, ColumnReference... arguments) {
+        return AggregateFunctions.createCall(
+                name,
+                List.of(arguments).stream().map(ColumnReference::index).toList(),
+                List.of(arguments).stream().map(ColumnReference::type).toList(),
+                false,
+                filterColumn,
+                List.of());
+    }
+
+    private static Aggregate createAggregate(Expression filter, List<Integer> groupColumns, List<AggregateCall> calls) {
+        TableScan scan = new TableScan(ModelTable.SCHEMA, ModelTable.COLUMN_IDS, ModelTable.TYPES.size(), filter);
+        return new Aggregate(scan, Aggregate.Step.SINGLE, groupColumns, calls);
+    }
+
+    private static Aggregate addTimeBounds(Aggregate template, long bound) {
+        Expression filter = new And(List.of(
+                ((TableScan) template.input()).filter(),
+                ExpressionResolver.resolveOperator(
+                        "<", ModelTable.TIME, Literal.ofLong(DataType.TIMESTAMPTZ, 2 * bound)),
+                ExpressionResolver.resolveOperator(
+                        ">=", ModelTable.TIME, Literal.ofLong(DataType.TIMESTAMPTZ, bound / 2))));
+        return createAggregate(filter, template.groupColumns(), template.calls());
+    }
+
+    private List<String> scanRows(Aggregate node, List<PinnedSource> sources) {
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        BlockingOperator operator = Aggregations.create(node, context);
+        context.runPipeline(
+                TableScans.open((TableScan) node.input(), sources, List.of(), context), operator::createSink);
+        return formatRows(operator.finishInput(), node);
+    }
+
+    private static List<String> formatRows(MorselSource rows, Aggregate node) {
+        return ThreadedContext.formatRows(rows, PlanNodes.getOutputTypes(node)).stream()
+                .sorted()
+                .toList();
+    }
+}
