@@ -31,6 +31,7 @@ final class BindingContext {
     private final RelationLookup lookup;
     final ColumnAllocator allocator = new ColumnAllocator();
     final PendingOperators pendingOperators = new PendingOperators(allocator);
+    final ExpressionSizes expressionSizes = new ExpressionSizes();
     final ParameterTypes parameters;
     final List<RelationRead> reads = new ArrayList<>();
     /** The views being expanded, outermost first. */

@@ -38,7 +38,6 @@ import io.livemirror.sql.ast.ExpressionNode.SubqueryComparison;
 import io.livemirror.sql.ast.ExpressionNode.Subscript;
 import io.livemirror.sql.ast.ExpressionNode.TestKind;
 import io.livemirror.sql.ast.ExpressionNode.ValueKeyword;
-import io.livemirror.sql.ast.ExpressionNode.WhenClause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +56,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     Expression bindExpression(ExpressionNode node) {
         try {
             Expression expression = bindNode(node);
+            context.expressionSizes.checkSize(expression);
             context.parameters.inferFromOperands(expression);
             return expression;
         } catch (LivemirrorException exception) {
@@ -130,7 +130,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
             case Subquery subquery -> new SubqueryBinder(this).bindSubquery(subquery);
             case Cast cast -> bindCast(cast);
             case Collate collate -> bindCollate(collate);
-            case Case conditional -> bindCase(conditional);
+            case Case conditional -> new ConditionalBinder(this).bindCase(conditional);
             case ArrayConstructor array -> ExpressionResolver.resolveArray(bindExpressions(array.elements()), null);
             case Subscript subscript ->
                 ExpressionResolver.resolveSubscript(
@@ -265,26 +265,6 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
                     "collations are not supported by type " + operand.type().formatName());
         }
         return operand;
-    }
-
-    private Expression bindCase(Case conditional) {
-        ExpressionBinder binder = withClause(new Clause(
-                clause.allowsSets() ? "CASE" : clause.name(), clause.selectCalls(), clause.allowsWindows(), false));
-        Expression operand = conditional.operand() == null
-                ? null
-                : Coercions.resolveUnknown(binder.bindExpression(conditional.operand()));
-        if (operand != null && conditional.clauses().size() > 1) {
-            RowComparisons.checkRepeatable(List.of(operand));
-        }
-        List<Expression.When> branches = new ArrayList<>();
-        for (WhenClause when : conditional.clauses()) {
-            Expression condition = operand == null
-                    ? binder.bindCondition(when.condition(), "CASE/WHEN")
-                    : ExpressionResolver.resolveOperator("=", operand, binder.bindExpression(when.condition()));
-            branches.add(new Expression.When(condition, binder.bindExpression(when.result())));
-        }
-        return ExpressionResolver.resolveCase(
-                branches, conditional.otherwise() == null ? null : binder.bindExpression(conditional.otherwise()));
     }
 
     private Expression bindBound(@Nullable ExpressionNode node, int defaultIndex) {

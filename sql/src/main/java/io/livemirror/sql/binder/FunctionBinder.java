@@ -57,6 +57,8 @@ final class FunctionBinder {
             return addAggregate(call);
         } else if (ExpressionResolver.isSetReturning(name)) {
             return bindSetColumn(call).getScalarValue();
+        } else if (name.equals("coalesce")) {
+            return new ConditionalBinder(binder).bindCoalesce(call.arguments());
         } else if (name.equals("grouping")) {
             SelectCalls calls = getSelectCalls("grouping operations");
             ColumnReference column = context.allocator.allocateColumn(DataType.INTEGER);

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
@@ -213,6 +214,7 @@ final class QueryBinder {
             throw LivemirrorException.createUnsupported("a correlated subquery in " + clauseName);
         }
         return BindingErrors.runAtPosition(
-                node.position(), () -> Coercions.coerceForAssignment(count, DataType.BIGINT));
+                node.position(),
+                () -> ConstantFolder.foldImmutable(Coercions.coerceForAssignment(count, DataType.BIGINT)));
     }
 }

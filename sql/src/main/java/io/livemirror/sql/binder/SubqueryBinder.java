@@ -9,6 +9,7 @@ import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.ExpressionNode;
@@ -66,7 +67,7 @@ final class SubqueryBinder {
     }
 
     private BoundQuery bindQuery(Query query) {
-        if (binder.clause().equals(Clause.CONSTANT)) {
+        if (binder.clause().name().equals(Clause.CONSTANT.name())) {
             throw LivemirrorException.createUnsupported("a subquery in " + Clause.CONSTANT.name());
         }
         return new QueryBinder(context).bindQuery(query, binder.scope());
@@ -80,10 +81,14 @@ final class SubqueryBinder {
     }
 
     private Expression addScalar(LogicalNode plan, ColumnReference column) {
-        if (plan.getFreeColumns().isEmpty()) {
+        // A second row is an error only for the rows that evaluate the subquery.
+        List<Expression> guards = plan.hasAtMostOneRow()
+                ? List.of()
+                : Expressions.splitConjuncts(binder.clause().combineGuards());
+        if (plan.getFreeColumns().isEmpty() && guards.isEmpty()) {
             return context.addInitialQuery(plan, column);
         }
-        context.pendingOperators.addOperator(List.of(column), new Join(JoinType.SINGLE, List.of()), plan);
+        context.pendingOperators.addOperator(List.of(column), new Join(JoinType.SINGLE, guards), plan);
         return column;
     }
 

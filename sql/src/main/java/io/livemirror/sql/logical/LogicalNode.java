@@ -1,6 +1,7 @@
 package io.livemirror.sql.logical;
 
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
@@ -166,6 +167,27 @@ public final class LogicalNode {
                 ? getUsedColumns()
                 : getUsedColumns().unite(requiredOutputs);
         return operator instanceof Join ? columns.unite(getSecondInput().getFreeColumns()) : columns;
+    }
+
+    public boolean hasExactlyOneRow() {
+        return switch (operator) {
+            case Compute _ -> getInput().hasExactlyOneRow();
+            case Aggregate aggregate -> aggregate.keys().isEmpty();
+            case Values values -> values.rows().size() == 1;
+            default -> false;
+        };
+    }
+
+    public boolean hasAtMostOneRow() {
+        return switch (operator) {
+            case Compute _, Filter _ -> getInput().hasAtMostOneRow();
+            case Limit limit ->
+                limit.limit() instanceof Literal count
+                        && !count.isNull()
+                        && count.longValue() <= 1
+                        && limit.tieKeys().isEmpty();
+            default -> hasExactlyOneRow();
+        };
     }
 
     /** Returns the order in which PostgreSQL would output this node's rows, if a query can rely on one. */

@@ -9,13 +9,13 @@ import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.EmptyGroups;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Join;
-import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
 import io.livemirror.sql.logical.LogicalOperator.Values;
 import java.util.List;
@@ -34,9 +34,9 @@ record Decorrelator(ColumnAllocator allocator) {
 
     private LogicalNode decorrelateJoin(Join join, LogicalNode left, LogicalNode right) {
         LogicalNode node = LogicalNode.of(join, left, right);
-        if (join.type() == JoinType.SINGLE && hasAtMostOneRow(right)) {
+        if (join.type() == JoinType.SINGLE && right.hasAtMostOneRow()) {
             return decorrelateJoin(join.withType(JoinType.LEFT), left, right);
-        } else if (join.type() == JoinType.LEFT && join.conjuncts().isEmpty() && hasExactlyOneRow(right)) {
+        } else if (join.type() == JoinType.LEFT && join.conjuncts().isEmpty() && right.hasExactlyOneRow()) {
             return decorrelateJoin(join.withType(JoinType.INNER), left, right);
         } else if (!node.isDependentJoin()) {
             return node;
@@ -46,8 +46,9 @@ record Decorrelator(ColumnAllocator allocator) {
             return independent.addFilter(join.conjuncts());
         }
         if (right.getOperator() instanceof Compute compute
-                && right.getUsedColumns().intersects(left.getOutputColumns())
-                && join.conjuncts().isEmpty()
+                && !Assignment.getValues(compute.assignments()).stream().allMatch(Literal.class::isInstance)
+                && !ColumnSet.of(join.conjuncts())
+                        .intersects(ColumnSet.of(Assignment.getColumns(compute.assignments())))
                 && (join.type() == JoinType.LEFT || join.type() == JoinType.SINGLE)) {
             return moveAboveOuterJoin(join, left, compute, right.getInput());
         }
@@ -128,26 +129,5 @@ record Decorrelator(ColumnAllocator allocator) {
                 DataType.BOOLEAN);
         return LogicalNode.of(new Join(JoinType.INNER, List.of()), left, LogicalNode.of(aggregate, right))
                 .addColumns(List.of(new Assignment(Objects.requireNonNull(join.mark()), mark)));
-    }
-
-    private static boolean hasExactlyOneRow(LogicalNode node) {
-        return switch (node.getOperator()) {
-            case Compute _ -> hasExactlyOneRow(node.getInput());
-            case Aggregate aggregate -> aggregate.keys().isEmpty();
-            case Values values -> values.rows().size() == 1;
-            default -> false;
-        };
-    }
-
-    private static boolean hasAtMostOneRow(LogicalNode node) {
-        return switch (node.getOperator()) {
-            case Compute _, Filter _ -> hasAtMostOneRow(node.getInput());
-            case Limit limit ->
-                limit.limit() instanceof Literal count
-                        && !count.isNull()
-                        && count.longValue() <= 1
-                        && limit.tieKeys().isEmpty();
-            default -> hasExactlyOneRow(node);
-        };
     }
 }

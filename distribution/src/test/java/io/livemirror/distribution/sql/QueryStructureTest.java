@@ -1,0 +1,95 @@
+package io.livemirror.distribution.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.sql.QueryOutcome.Verdict;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Compares written and generated queries with PostgreSQL, on one source and on several. The system properties {@code
+ * queries.seed} and {@code queries.count} choose the generated ones.
+ */
+class QueryStructureTest {
+    private static final long SEED = Long.getLong("queries.seed", 1);
+    private static final int QUERY_COUNT = Integer.getInteger("queries.count", 600);
+    private static final Map<String, Integer> ROW_COUNTS = Map.of("a", 14, "b", 9, "c", 5, "empty", 0);
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 3"})
+    void matchesPostgres(int nodeCount, int sourceCount) throws Exception {
+        try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
+            loadTables(databases, sourceCount);
+            for (String sql : readQueries()) {
+                databases.compareQuery(
+                        sql,
+                        sql.endsWith("-- ordered"),
+                        Set.of(sql.endsWith("-- unsupported") ? Verdict.UNSUPPORTED : Verdict.EQUAL));
+            }
+            QueryGenerator generator = new QueryGenerator(SEED * 31 + sourceCount);
+            for (int index = 0; index < QUERY_COUNT; index++) {
+                databases.compareQuery(generator.generateQuery(), false, Set.of(Verdict.EQUAL));
+            }
+            Map<Verdict, Long> counts = databases.checkComparisons();
+            System.out.printf("sourceCount=%d: %s%n", sourceCount, counts);
+            assertThat(counts.get(Verdict.EQUAL)).isGreaterThan(QUERY_COUNT);
+        }
+    }
+
+    private static void loadTables(DifferentialDatabases databases, int sourceCount) throws SQLException {
+        List<String> sourceNames =
+                IntStream.range(0, sourceCount).mapToObj(index -> "s" + index).toList();
+        for (String sourceName : sourceNames) {
+            Sql.execute(databases.livemirror, "CREATE SOURCE " + sourceName);
+        }
+        Random random = new Random(SEED);
+        for (String tableName : new TreeSet<>(ROW_COUNTS.keySet())) {
+            String definition =
+                    "CREATE TABLE " + tableName + " (id integer PRIMARY KEY, k integer NOT NULL, x integer, y integer)";
+            Sql.execute(databases.livemirror, definition + " SHARD KEY (k)");
+            // PostgreSQL resolves alias._source as a call of this function.
+            Sql.execute(
+                    databases.postgres,
+                    definition
+                            + "; CREATE FUNCTION _source(%s) RETURNS text IMMUTABLE RETURN 's' || $1.k %% %d"
+                                    .formatted(tableName, sourceCount));
+            for (int id = 0; id < ROW_COUNTS.get(tableName); id++) {
+                Sql.execute(
+                        databases.postgres,
+                        "INSERT INTO %s VALUES (%d, %d, nullif(%d, 5), nullif(%d, 7))"
+                                .formatted(tableName, id, random.nextInt(6), random.nextInt(6), random.nextInt(8)));
+            }
+        }
+        Sql.execute(databases.postgres, "ANALYZE");
+        databases.applyChanges(sourceNames, sources -> {
+            for (String tableName : ROW_COUNTS.keySet()) {
+                databases.forEachRow(
+                        tableName,
+                        "TABLE " + tableName,
+                        (row, result) ->
+                                sources.get(result.getInt("k") % sourceCount).insert(row));
+            }
+        });
+        databases.executeOnBoth("CREATE VIEW totals (key, total) AS SELECT k, sum(x) FROM a GROUP BY k");
+    }
+
+    private static List<String> readQueries() throws IOException {
+        try (InputStream input = QueryStructureTest.class.getResourceAsStream("queries.sql")) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("--"))
+                    .toList();
+        }
+    }
+}

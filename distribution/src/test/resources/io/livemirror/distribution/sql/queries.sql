@@ -1,0 +1,179 @@
+-- One query per line. Each must give PostgreSQL's rows, column names and types, or its SQLSTATE.
+-- A line that ends with "-- ordered" also compares the order, and one with "-- unsupported" must fail with 0A000.
+
+-- Lexical rules and precedence
+SELECT 1 + x::bigint * 2, -x ^ 2, 2 ^ 3 ^ 2, - 2 * 3 % 4, 1 + 2 || 'a', NOT x = 1 IS NULL, x=-1, 7-/* a /* b */ */-2 FROM a
+SELECT x BETWEEN 1 AND 3 AND y > 2, x NOT BETWEEN SYMMETRIC 4 AND 1, x IS NOT DISTINCT FROM y, x > 1 IS NOT TRUE, (x > 1) IS UNKNOWN, x ISNULL FROM a
+SELECT -2147483648, 2147483648, -9223372036854775808, 9223372036854775808, 1e3, .5, 1_000, 0x1F, 0b101, 0o17
+SELECT 'it''s', E'a\tb\x41\101\u00e9\'', $$a'b$$, $q$a$$b$q$, "X"."Y" FROM (SELECT 1 AS "Y") "X"
+SELECT interval '2 hours', interval '3' month, timestamp with time zone '2027-01-06 10:00+02', double precision '1.5', char 'abc', 'abc'::char, date '2027-01-06' + 1
+SELECT timestamptz '2027-01-06 10:00+00' AT TIME ZONE 'Asia/Tokyo', timestamp '2027-01-06' - timestamp '2027-01-01', date_trunc('hour', timestamp '2027-01-06 10:20'), now() > '2020-01-01'
+SELECT extract(year FROM date '2027-01-06'), substring('abcdef' FROM 2 FOR 3), substring('abcdef' FOR 2), position('c' IN 'abc'), trim(LEADING 'a' FROM 'aab'), trim(' a '), overlay('abc' PLACING 'X' FROM 2)
+SELECT 'abc' LIKE 'a%', 'a%' LIKE 'a!%' ESCAPE '!', 'ABC' NOT ILIKE 'a_c', 'abc' SIMILAR TO '(a|b)%', 'abc' OPERATOR(pg_catalog.~) '^a' COLLATE pg_catalog.default, 'a' LIKE ANY (ARRAY['b', 'a%'])
+SELECT make_interval(days => 2, hours => 3), make_interval(1, 2)
+SELECT 1 one, 2 AS from, 3 name, 4 value, 5 "select"
+SELECT 1 < 2 < 3
+SELECT 1 +
+SELECT 'unterminated'::
+SELECT 123abc
+SELECT FROM a
+SELECT *
+
+-- Column names
+SELECT x, (x), x::text, 1::int, CAST(NULL AS varchar(3)), x + 1, abs(x), CASE WHEN true THEN 1 END, CASE WHEN true THEN 1 ELSE y END, coalesce(x, 1), nullif(x, 1), greatest(x, y), true, NULL, 'a' FROM a
+SELECT (SELECT max(x) FROM a), EXISTS (SELECT 1), ARRAY[1, 2], ARRAY(SELECT 1), (ARRAY[1, 2])[2], (ARRAY[1, 2, 3])[2:], 1 IN (SELECT 1), current_date > '2020-01-01', ARRAY[]::integer[]
+SELECT count(*), avg(x), sum(x), sum(x::bigint), avg(x::real), min('a'), max(x) FILTER (WHERE y > 2) FROM a
+VALUES (1, 'a'), (2.5, NULL)
+TABLE c
+
+-- Names and scopes
+SELECT missing FROM a
+SELECT a.missing FROM a
+SELECT z.x FROM a
+SELECT a.x FROM a AS renamed
+SELECT x FROM a, b
+SELECT 1 FROM a, a
+SELECT 1 FROM missing
+SELECT public.a.x, public.a.* FROM public.a
+SELECT * FROM a t (p, q)
+SELECT * FROM a t (p, q, r, s, u)
+SELECT * FROM (SELECT x, x FROM a) t
+SELECT x FROM (SELECT x, y AS x FROM a) t
+SELECT * FROM (SELECT 1 AS one), c
+SELECT 1 FROM a, (SELECT a.x) t
+SELECT 1 FROM a, b JOIN c ON a.x = c.x
+SELECT t._source, count(*) FROM a t WHERE t._source IN ('s0', 's2', 'other') GROUP BY 1
+SELECT count(*) FROM a t WHERE t._source = 'other'
+SELECT * FROM totals JOIN c ON key = k WHERE total > 2
+SELECT to_jsonb(t), (t).x, (t.*).y, t IS NULL, t IS NOT NULL FROM c t
+SELECT missing_function(1)
+SELECT 1 + 'a'::text
+
+-- Joins
+SELECT * FROM a JOIN b USING (k, x)
+SELECT * FROM a FULL JOIN b USING (x) LEFT JOIN c USING (x)
+SELECT * FROM a NATURAL RIGHT JOIN (SELECT k::bigint, y AS z FROM b) t
+SELECT j.* FROM (a JOIN b USING (id)) j (p)
+SELECT a.id, b.id, c.id FROM a LEFT JOIN b JOIN c ON b.k = c.k ON a.x = b.x
+SELECT a.id, b.id FROM a CROSS JOIN b WHERE a.x + b.y = 4
+SELECT a.id, t.one FROM a LEFT JOIN (SELECT k, 1 AS one FROM b) t ON t.k = a.x
+SELECT a.id, b.id FROM a LEFT JOIN b ON false
+SELECT a.id, b.id FROM a FULL JOIN b ON a.x = b.x WHERE b.y > 1 OR a.y > 1
+SELECT a.id, b.id FROM a LEFT JOIN b ON b.x = (SELECT max(c.x) FROM c WHERE c.k = a.k AND c.y <> b.y)
+SELECT a.id, t.* FROM a, LATERAL (SELECT a.x + 1 AS next) t
+SELECT a.id, t.* FROM a LEFT JOIN LATERAL (SELECT a.x, b.id FROM b WHERE b.k = a.k ORDER BY b.id DESC LIMIT 2) t ON t.id > 2
+SELECT 1 FROM a RIGHT JOIN LATERAL (SELECT a.x) t ON true
+SELECT 1 FROM a JOIN b USING (missing)
+
+-- Subqueries
+SELECT id, (SELECT count(*) FROM b WHERE b.x = a.x), (SELECT count(*) + a.id FROM empty WHERE empty.x = a.x), (SELECT sum(y) FROM b WHERE b.x = a.x HAVING count(*) > 1) FROM a
+SELECT id, (SELECT y FROM b WHERE b.k >= 0 AND a.id >= 0) FROM a
+SELECT (SELECT id FROM b)
+SELECT (SELECT id, k FROM b)
+SELECT (SELECT id FROM empty), NULL IN (SELECT id FROM empty), NULL::integer NOT IN (SELECT id FROM c), 1 = ALL (SELECT id FROM empty)
+SELECT id, x IN (SELECT y FROM b), x NOT IN (SELECT y FROM b WHERE b.k = a.k), x > ALL (SELECT y FROM b WHERE b.k = a.k) FROM a
+SELECT id, ARRAY(SELECT b.id FROM b WHERE b.k = a.k ORDER BY b.id DESC) FROM a
+SELECT id FROM a WHERE EXISTS (SELECT 1 / 0 FROM b WHERE b.x = a.x LIMIT 1)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND NOT EXISTS (SELECT 1 FROM c WHERE c.x = a.x AND c.y = b.y))
+SELECT id, CASE WHEN (SELECT count(*) FROM b WHERE b.k = a.k) = 1 THEN (SELECT b.id FROM b WHERE b.k = a.k) END FROM a
+SELECT CASE WHEN (SELECT count(*) FROM b) = 1 THEN (SELECT id FROM b) ELSE 0 END
+SELECT id, coalesce(id, (SELECT b.id FROM b WHERE b.id <> a.id)) FROM a
+SELECT id, (SELECT b.id FROM b WHERE b.k = a.k) FROM a WHERE (SELECT count(*) FROM b WHERE b.k = a.k) <= 1
+SELECT id, (SELECT 10 / b.id FROM b WHERE b.id = a.id + 1) FROM a
+SELECT k, (SELECT count(*) FROM b WHERE b.k = a.k) FROM a GROUP BY ROLLUP (k)
+SELECT (SELECT count(*) FROM b WHERE b.x = a.x) FROM a GROUP BY k
+SELECT sum((SELECT max(y) FROM b WHERE b.k = a.k)) FROM a
+SELECT (SELECT min(y) FROM b WHERE b.k = a.k), count(*) FROM a GROUP BY 1
+SELECT ((SELECT 1) + 2), ((SELECT 1) UNION SELECT 1), 1 IN ((SELECT 1), 2)
+SELECT (SELECT sum(a.x)) FROM a -- unsupported
+SELECT id FROM a WHERE (x, y) < (3, 2) OR (k, x) IN ((1, 1), (2, 3)) OR (x, y) IS NULL
+SELECT ROW(1, 2) -- unsupported
+
+-- Grouping
+SELECT x + 1, (x + 1) * 2, count(*) FROM a GROUP BY x + 1
+SELECT x AS k, count(*) FROM a GROUP BY k
+SELECT x % 2 AS parity, count(*) FROM a GROUP BY parity HAVING min(y) < 5 ORDER BY sum(id), 1 -- ordered
+SELECT id, x, count(*) FROM a GROUP BY id
+SELECT x, count(*) FROM a
+SELECT 1 FROM a WHERE count(*) > 1
+SELECT sum(count(*)) FROM a
+SELECT count(*) FROM a GROUP BY 1
+SELECT 1 FROM a GROUP BY 2
+SELECT 1 FROM a HAVING true
+SELECT 'label', count(*) FROM empty GROUP BY 1
+SELECT count(*), sum(x), count(DISTINCT x) FROM empty
+SELECT k, x, grouping(k, x), count(*), sum(y) FROM a GROUP BY CUBE (k, x)
+SELECT k, count(*), sum(x) FROM empty GROUP BY GROUPING SETS ((), k, ())
+SELECT k, x, count(*) FROM a GROUP BY DISTINCT ROLLUP (k, x), ROLLUP (k)
+SELECT k, count(DISTINCT x), count(DISTINCT y), sum(DISTINCT x), avg(y) FROM a GROUP BY k
+SELECT k, string_agg(x::text, ',' ORDER BY id DESC), array_agg(DISTINCT y), bool_and(x > 0) FROM a GROUP BY k
+SELECT array_agg(id), string_agg(id::text, '') FROM (SELECT id FROM a ORDER BY id DESC) t
+SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY x), percentile_disc(0.5) WITHIN GROUP (ORDER BY y DESC), mode() WITHIN GROUP (ORDER BY k) FROM a
+SELECT '{}'::json GROUP BY 1
+
+-- Windows
+SELECT id, row_number() OVER w, lag(x) OVER w, lead(x, 2, -1) OVER w, ntile(3) OVER w, sum(x) OVER (w ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM a WINDOW w AS (PARTITION BY k % 2 ORDER BY id)
+SELECT id, percent_rank() OVER (ORDER BY x), cume_dist() OVER (ORDER BY x), first_value(y) OVER (ORDER BY id), nth_value(y, 2) OVER (ORDER BY id), count(*) FILTER (WHERE x > 1) OVER () FROM a
+SELECT k, sum(sum(x)) OVER (ORDER BY k), rank() OVER (ORDER BY count(*)) FROM a GROUP BY k
+SELECT id, count(*) OVER (ORDER BY date '2027-01-01' + x DESC RANGE BETWEEN interval '1 day' PRECEDING AND '2 days' FOLLOWING), count(*) OVER (ORDER BY x / 2.0 RANGE 0.5 PRECEDING) FROM a
+SELECT * FROM (SELECT id, k, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM a) t WHERE k > 1 AND id > 3 AND r < 3
+SELECT id, row_number() OVER () FROM (SELECT id FROM a ORDER BY id DESC) t
+SELECT id FROM a ORDER BY row_number() OVER (ORDER BY id DESC) -- ordered
+SELECT 1 FROM a WHERE rank() OVER () > 1
+SELECT rank() FROM a
+SELECT sum(x) OVER missing FROM a
+SELECT sum(x) OVER (ORDER BY x RANGE -1 PRECEDING) FROM a
+SELECT sum(x) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING) FROM a
+
+-- Ordering, DISTINCT and limits
+SELECT x, y FROM a ORDER BY x DESC NULLS LAST, 2 NULLS FIRST -- ordered
+SELECT -id AS id FROM a ORDER BY id -- ordered
+SELECT -id AS id FROM a ORDER BY id + 0 LIMIT 3 OFFSET 2 -- ordered
+SELECT * FROM (SELECT id FROM a ORDER BY id DESC) t WHERE id > 3 -- ordered
+SELECT k FROM a ORDER BY k FETCH FIRST 2 ROWS WITH TIES -- ordered
+SELECT id FROM a ORDER BY id LIMIT ALL OFFSET (SELECT count(*) FROM c) -- ordered
+SELECT id FROM a ORDER BY id LIMIT NULL -- ordered
+SELECT id FROM a LIMIT -1
+SELECT DISTINCT k % 2, 'a' FROM a ORDER BY k % 2 -- ordered
+SELECT DISTINCT k FROM a ORDER BY x
+SELECT DISTINCT ON (k) k, id FROM a ORDER BY k DESC, id DESC -- ordered
+SELECT DISTINCT ON (k) id FROM a ORDER BY id
+SELECT x AS z, y AS z FROM a ORDER BY z
+SELECT count(DISTINCT r) FROM (SELECT random() AS r FROM a ORDER BY 1) t WHERE r = r
+
+-- Set operations and WITH
+SELECT x FROM a UNION SELECT 2.5 UNION SELECT NULL ORDER BY 1 -- ordered
+SELECT '1' UNION ALL SELECT 2
+SELECT 'a' UNION SELECT 'b'
+SELECT x FROM a EXCEPT ALL SELECT x FROM b INTERSECT SELECT x FROM c
+(SELECT id FROM a ORDER BY id LIMIT 2) UNION ALL (SELECT id FROM b ORDER BY id DESC LIMIT 2) ORDER BY id DESC LIMIT 3 -- ordered
+SELECT 1 UNION SELECT 1, 2
+SELECT 1 UNION SELECT true
+SELECT 1.5::numeric(4,1) UNION ALL SELECT 1.25::numeric(5,2)
+VALUES ((SELECT max(id) FROM a)), (1) ORDER BY column1 -- ordered
+WITH t (p) AS (SELECT x, y FROM a), u AS (SELECT * FROM t WHERE p > 1) SELECT * FROM t JOIN u USING (y)
+WITH a AS (SELECT id + 1 AS id FROM a) SELECT * FROM a
+WITH t AS (SELECT random() AS r) SELECT l.r = r.r FROM t l, t r
+WITH t AS MATERIALIZED (SELECT k, count(*) AS n FROM a GROUP BY k) SELECT b.id FROM b JOIN t USING (k) WHERE n = (SELECT max(n) FROM t) ORDER BY 1 -- ordered
+WITH RECURSIVE t (n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM t WHERE n < 5) SELECT sum(n) FROM t
+WITH RECURSIVE t AS (SELECT id, x, 'r' AS path FROM a WHERE id = 9 UNION SELECT a.id, a.x, left(path || a.id, 4) FROM a JOIN t ON a.id = t.x) SELECT * FROM t
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT n FROM t LIMIT 3
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 0.5 FROM t WHERE n < 2) SELECT * FROM t
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT 2) SELECT * FROM t
+WITH t AS (SELECT 1), t AS (SELECT 2) SELECT 1
+
+-- Functions that return sets
+SELECT * FROM generate_series(1, 3) -- ordered
+SELECT g, n FROM generate_series(5, 1, -2) WITH ORDINALITY t (g, n) -- ordered
+SELECT g FROM generate_series(1, 2) g
+SELECT id, g FROM c, generate_series(1, c.x) g
+SELECT id, g FROM c LEFT JOIN generate_series(1, c.x) g ON g > 2
+SELECT * FROM unnest(ARRAY[1, 2, 3], ARRAY['a']) WITH ORDINALITY -- ordered
+SELECT id, generate_series(1, x), unnest(ARRAY['a', 'b']) FROM c
+SELECT count(*), generate_series(1, 2), rank() OVER () FROM c
+SELECT unnest(ARRAY[x, y]) AS v, count(*) FROM a GROUP BY 1
+SELECT array_agg(v * 2) FROM unnest(ARRAY[3, 1, 2]) v
+SELECT * FROM jsonb_each('{"a": 1, "b": [2]}') e, jsonb_array_elements_text('["x"]') f
+SELECT (t.keys).x, (t.keys).n, n FROM (SELECT information_schema._pg_expandarray(ARRAY[7, 8]) AS keys, (information_schema._pg_expandarray(ARRAY[7, 8])).n) t
+SELECT * FROM upper('a') u, lower('B') WITH ORDINALITY
+SELECT 1 FROM a WHERE generate_series(1, 2) = 1

@@ -1,0 +1,128 @@
+package io.livemirror.workload.tpch;
+
+import io.livemirror.client.ClientOptions;
+import io.livemirror.client.IngestClient;
+import io.livemirror.server.cli.TextTable;
+import io.livemirror.workload.bench.Report;
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.ResultReader;
+import io.livemirror.workload.peer.DuckDbPeer;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Times the TPC-H queries on a cluster and on DuckDB, one query at a time through JDBC, and compares their answers.
+ *
+ * @param runCount the timed runs of each query, of which the median counts
+ */
+public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
+    /** One query's median time and its rows. */
+    public record Measurement(double milliseconds, List<List<String>> rows) {}
+
+    /** Untimed passes over all queries, which fill caches and let the JVM compile. */
+    private static final int WARM_UP_PASS_COUNT = 2;
+    /** DuckDB divides numerics as doubles. */
+    private static final double RELATIVE_TOLERANCE = 1e-9;
+
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(30);
+
+    public List<Measurement> measureCluster(ClusterEndpoints endpoints, int sourceCount)
+            throws IOException, SQLException {
+        try (Connection connection = endpoints.openConnection(0, QUERY_TIMEOUT);
+                IngestClient client = new IngestClient(ClientOptions.forServers(endpoints.ingestAddresses())
+                        .withCredentials("livemirror", System.getenv("LIVEMIRROR_PASSWORD")))) {
+            progress.printf("Loading scale factor %s into Livemirror%n", data.scaleFactor());
+            TpchLoader.loadCluster(data, connection, client, sourceCount);
+            ResultReader.executeStatements(connection, List.of("SET aggregate_cache = off"));
+            return measureQueries(connection);
+        }
+    }
+
+    public List<Measurement> measureDuckDb() throws IOException, SQLException {
+        try (DuckDbPeer peer = new DuckDbPeer();
+                Connection connection = peer.openConnection()) {
+            progress.printf("Loading scale factor %s into DuckDB%n", data.scaleFactor());
+            TpchLoader.loadDuckDb(data, connection);
+            return measureQueries(connection);
+        }
+    }
+
+    /** Prints each query's times, and returns a report that fails if any answers differ. */
+    public Report compareMeasurements(List<Measurement> cluster, List<Measurement> duckDb) {
+        Report report = new Report();
+        TextTable table = new TextTable(List.of("query", "livemirror_ms", "duckdb_ms", "time_ratio"));
+        double[] ratios = new double[cluster.size()];
+        for (int index = 0; index < ratios.length; index++) {
+            ratios[index] = cluster.get(index).milliseconds / duckDb.get(index).milliseconds;
+            table.addRow(List.of(
+                    index + 1,
+                    formatFigure(cluster.get(index).milliseconds),
+                    formatFigure(duckDb.get(index).milliseconds),
+                    formatFigure(ratios[index])));
+            report.requireCondition(
+                    areEqual(cluster.get(index).rows, duckDb.get(index).rows),
+                    "the answer to query %d differs from DuckDB's",
+                    index + 1);
+        }
+        progress.println(table.format());
+        report.putFigure("scale_factor", data.scaleFactor());
+        report.putSeries("livemirror_ms", cluster.stream().mapToDouble(Measurement::milliseconds));
+        report.putSeries("duckdb_ms", duckDb.stream().mapToDouble(Measurement::milliseconds));
+        report.putFigure(
+                "geometric_mean_time_ratio",
+                Math.exp(Arrays.stream(ratios).map(Math::log).average().orElseThrow()));
+        report.putFigure("worst_time_ratio", Arrays.stream(ratios).max().orElseThrow());
+        return report;
+    }
+
+    private List<Measurement> measureQueries(Connection connection) throws IOException, SQLException {
+        double[][] milliseconds = new double[TpchQueries.QUERY_COUNT][runCount];
+        List<List<List<String>>> answers = new ArrayList<>();
+        for (int pass = -WARM_UP_PASS_COUNT; pass < runCount; pass++) {
+            answers.clear();
+            for (int index = 0; index < TpchQueries.QUERY_COUNT; index++) {
+                String sql = TpchQueries.readQuery(index + 1, data.scaleFactor());
+                long startNanos = System.nanoTime();
+                answers.add(ResultReader.queryRows(connection, sql));
+                milliseconds[index][Math.max(pass, 0)] = (System.nanoTime() - startNanos) / 1e6;
+            }
+        }
+        return IntStream.range(0, TpchQueries.QUERY_COUNT)
+                .mapToObj(index -> new Measurement(
+                        Arrays.stream(milliseconds[index]).sorted().toArray()[runCount / 2], answers.get(index)))
+                .toList();
+    }
+
+    /** Compares rows in the order of their first column's text, because some queries' sort keys have ties. */
+    private static boolean areEqual(List<List<String>> first, List<List<String>> second) {
+        Comparator<List<String>> order = Comparator.comparing(List::getFirst);
+        List<String> firstValues =
+                first.stream().sorted(order).flatMap(List::stream).toList();
+        List<String> secondValues =
+                second.stream().sorted(order).flatMap(List::stream).toList();
+        return firstValues.size() == secondValues.size()
+                && IntStream.range(0, firstValues.size())
+                        .allMatch(index -> areEqual(firstValues.get(index), secondValues.get(index)));
+    }
+
+    private static boolean areEqual(String first, String second) {
+        try {
+            return first.equals(second)
+                    || Math.abs(Double.parseDouble(first) / Double.parseDouble(second) - 1) <= RELATIVE_TOLERANCE;
+        } catch (NumberFormatException exception) {
+            return false;
+        }
+    }
+
+    private static String formatFigure(double value) {
+        return String.valueOf(Report.roundFigure(value));
+    }
+}
