@@ -44,17 +44,22 @@ public final class KeyHashes {
 
     /** Writes the hash of each row of {@code keys} to {@code hashes}. */
     public static void hashRows(ColumnVector[] keys, int rowCount, long[] hashes) {
-        Arrays.fill(hashes, 0, rowCount, 0);
+        hashRange(keys, 0, rowCount, hashes);
+    }
+
+    /** Writes the hashes of the rows from {@code startRow} to before {@code endRow}, at the same indexes. */
+    public static void hashRange(ColumnVector[] keys, int startRow, int endRow, long[] hashes) {
+        Arrays.fill(hashes, startRow, endRow, 0);
         for (ColumnVector key : keys) {
             boolean[] nulls = key.nulls();
             if (key instanceof LongVector longs) {
                 long[] values = longs.values();
-                for (int row = 0; row < rowCount; row++) {
+                for (int row = startRow; row < endRow; row++) {
                     hashes[row] = hashLong(hashes[row] + (nulls != null && nulls[row] ? NULL_HASH : values[row]));
                 }
             } else {
-                BytesVector bytes = Vectors.toBytes(key, rowCount);
-                for (int row = 0; row < rowCount; row++) {
+                BytesVector bytes = Vectors.toBytes(key, endRow);
+                for (int row = startRow; row < endRow; row++) {
                     long hash = nulls != null && nulls[row]
                             ? NULL_HASH
                             : hashBytes(bytes.data(), bytes.starts()[row], bytes.lengths()[row]);

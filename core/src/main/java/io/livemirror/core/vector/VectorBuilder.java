@@ -93,9 +93,7 @@ public final class VectorBuilder {
             convertToBytes();
         }
         reserveRows(1);
-        if (length > data.length - dataLength) {
-            data = Arrays.copyOf(data, computeCapacity(data.length, (long) dataLength + length));
-        }
+        reserveData(length);
         System.arraycopy(source, start, data, dataLength, length);
         starts[rowCount] = dataLength;
         lengths[rowCount++] = length;
@@ -134,6 +132,10 @@ public final class VectorBuilder {
             rowCount += count;
             return;
         }
+        if (!isNumeric) {
+            appendAllBytes(Vectors.toBytes(vector, count), count);
+            return;
+        }
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
             appendValue(vector, rowIndex);
         }
@@ -166,6 +168,42 @@ public final class VectorBuilder {
         dataLength = 0;
         hasScale = false;
         nulls = null;
+    }
+
+    private void appendAllBytes(BytesVector source, int count) {
+        long totalLength = 0;
+        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+            int length = source.isNull(rowIndex) ? 0 : source.lengths()[rowIndex];
+            lengths[rowCount + rowIndex] = length;
+            totalLength += length;
+        }
+        reserveData(totalLength);
+        // Adjacent values are copied together.
+        int runStart = 0;
+        int runLength = 0;
+        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+            int length = lengths[rowCount + rowIndex];
+            if (length > 0 && source.starts()[rowIndex] != runStart + runLength) {
+                System.arraycopy(source.data(), runStart, data, dataLength - runLength, runLength);
+                runStart = source.starts()[rowIndex];
+                runLength = 0;
+            }
+            starts[rowCount + rowIndex] = dataLength;
+            dataLength += length;
+            runLength += length;
+        }
+        System.arraycopy(source.data(), runStart, data, dataLength - runLength, runLength);
+        boolean[] sourceNulls = source.nulls();
+        if (sourceNulls != null) {
+            System.arraycopy(sourceNulls, 0, getNulls(), rowCount, count);
+        }
+        rowCount += count;
+    }
+
+    private void reserveData(long byteCount) {
+        if (byteCount > data.length - dataLength) {
+            data = Arrays.copyOf(data, computeCapacity(data.length, dataLength + byteCount));
+        }
     }
 
     private boolean canCopyLongs(LongVector vector) {

@@ -23,6 +23,12 @@ public final class Vectors {
         return new BytesVector(new byte[0], zeros, zeros, nulls);
     }
 
+    public static LongVector repeatLong(long value, int count) {
+        long[] values = new long[count];
+        Arrays.fill(values, value);
+        return new LongVector(values, null);
+    }
+
     /** Returns {@code count} copies of the row at {@code rowIndex}. Byte strings are shared. */
     public static ColumnVector repeatValue(ColumnVector vector, int rowIndex, int count) {
         int[] rowIndexes = new int[count];

@@ -8,6 +8,9 @@ public interface BatchSink {
     /** Consumes a batch. An unchecked exception ends the pipeline; a satisfied LIMIT uses that too. */
     void accept(Batch batch);
 
-    /** Called once, on the sink's thread, after its last batch unless the pipeline failed. */
+    /** Called by the pipeline after each morsel. Only sinks that hold no rows back pass it on. */
+    default void finishMorsel(int morselIndex) {}
+
+    /** Called once, after its last batch unless the pipeline failed. */
     default void finish() {}
 }

@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator;
 
+import java.util.function.IntConsumer;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
@@ -20,6 +21,11 @@ public interface OperatorContext {
      * takes part, and idle cores join if the work lasts. Each thread gets its own reader and sink.
      */
     void runPipeline(MorselSource source, Supplier<BatchSink> sinkFactory);
+
+    /** Calls {@code action} with each index below {@code itemCount}, on the threads of a pipeline. */
+    default void runInParallel(int itemCount, IntConsumer action) {
+        runPipeline(MorselSource.ofReader(itemCount, (index, _) -> action.accept(index)), () -> _ -> {});
+    }
 
     /** Lets a query of higher priority run, and throws if this query is cancelled. It is cheap enough for every batch. */
     void yieldToScheduler();

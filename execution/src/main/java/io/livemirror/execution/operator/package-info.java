@@ -1,4 +1,4 @@
-/** Push-based operators, and the executor that connects them into parallel pipelines. */
+/** The interfaces of push-based operators, and the small operators. */
 @NullMarked
 package io.livemirror.execution.operator;
 

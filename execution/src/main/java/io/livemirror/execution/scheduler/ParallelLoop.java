@@ -14,14 +14,15 @@ final class ParallelLoop {
 
     private final QueryScheduler scheduler;
     private final QueryTask task;
-    private final int itemCount;
+    private final @Nullable ParallelLoop enclosingLoop = QueryThread.getCurrent().currentLoop;
+private final int itemCount;
     private final Supplier<? extends LoopWorker> workerFactory;
     private final AtomicInteger nextItemIndex = new AtomicInteger();
     private final AtomicInteger runningHelperCount = new AtomicInteger();
     private final List<Request> helperRequests = new ArrayList<>(0);
     private int requestedHelperCount;
     private boolean isClosed;
-    private volatile @Nullable Throwable failure;
+    private volatile @Nullable RuntimeException failure;
 
     ParallelLoop(
             QueryScheduler scheduler, QueryTask task, int itemCount, Supplier<? extends LoopWorker> workerFactory) {
@@ -48,12 +49,15 @@ final class ParallelLoop {
         }
         // Helpers use the caller's buffers and pins, so they must end before it returns, even after a cancellation.
         task.waitIgnoringCancellation(() -> runningHelperCount.get() == 0);
-        switch (failure) {
-            case null -> {}
-            case RuntimeException exception -> throw exception;
-            default -> throw QueryTask.convertFailure(failure);
-        }
-    }
+        if (failure != null) {
+throw failure;
+}
+}
+
+/** Returns the failure of this loop or an enclosing one, which makes the remaining work of its items useless. */
+@Nullable RuntimeException findFailure() {
+return failure != null || enclosingLoop == null ? failure : enclosingLoop.findFailure();
+}
 
     private synchronized boolean reserveHelper() {
         int helperLimit = Math.min(scheduler.getSlotCount(), itemCount) - 1;
@@ -82,9 +86,12 @@ final class ParallelLoop {
     }
 
     private void processItems() {
-        try {
+QueryThread thread = QueryThread.getCurrent();
+ParallelLoop previousLoop = thread.currentLoop;
+thread.currentLoop = this;
+try {
             LoopWorker worker = null;
-            while (failure == null) {
+            while (true) {
                 // Yielding before taking an item leaves that item to the threads that still run.
                 task.yieldSlot();
                 int itemIndex = nextItemIndex.getAndIncrement();
@@ -96,20 +103,24 @@ final class ParallelLoop {
                 }
                 worker.processItem(itemIndex);
             }
-            if (worker != null && failure == null) {
+            if (worker != null) {
                 worker.finish();
             }
-        } catch (RuntimeException | Error e) {
-            recordFailure(e);
-        }
+        } catch (RuntimeException e) {
+recordFailure(e);
+} catch (Error e) {
+recordFailure(QueryTask.convertFailure(e));
+} finally {
+thread.currentLoop = previousLoop;
+}
     }
 
-    private void recordFailure(Throwable cause) {
-        synchronized (this) {
-            // An error may have lost rows that the terminating consumer had counted, so it takes precedence.
-            if (failure == null || (failure instanceof EarlyTermination && !(cause instanceof EarlyTermination))) {
-                failure = cause;
-            }
-        }
+    private void recordFailure(RuntimeException cause) {
+synchronized (this) {
+if (failure == null) {
+failure = cause;
+}
+}
+task.signalWaiters();
     }
 }

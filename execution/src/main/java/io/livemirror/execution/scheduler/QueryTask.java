@@ -73,8 +73,9 @@ public final class QueryTask {
         return scheduler.getSlotCount();
     }
 
-    public void throwIfCancelled() {
-        LivemirrorException cause = cancellation;
+    /** Throws if the task is cancelled, or if a loop that the calling thread works for has failed. */
+public void throwIfCancelled() {
+RuntimeException cause = findStopCause();
         if (cause != null) {
             throw cause;
         }
@@ -122,7 +123,7 @@ public final class QueryTask {
 
     /** Blocks without a slot until {@code condition} holds. Whoever makes it true then calls {@link #signalWaiters}. */
     public void waitUntil(BooleanSupplier condition) {
-        waitIgnoringCancellation(() -> cancellation != null || condition.getAsBoolean());
+        waitIgnoringCancellation(() -> findStopCause() != null || condition.getAsBoolean());
         throwIfCancelled();
     }
 
@@ -143,7 +144,12 @@ public final class QueryTask {
         }
     }
 
-    void waitIgnoringCancellation(BooleanSupplier condition) {
+    private @Nullable RuntimeException findStopCause() {
+ParallelLoop loop = QueryThread.getCurrent().currentLoop;
+return cancellation != null || loop == null ? cancellation : loop.findFailure();
+}
+
+void waitIgnoringCancellation(BooleanSupplier condition) {
         if (condition.getAsBoolean()) {
             return;
         }

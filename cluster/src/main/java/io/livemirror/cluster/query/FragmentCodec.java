@@ -1,0 +1,171 @@
+package io.livemirror.cluster.query;
+
+import java.util.ArrayList;
+import io.livemirror.core.vector.BatchCodec;
+import java.nio.ByteBuffer;
+import io.livemirror.execution.operator.ColumnFilter;
+import java.util.concurrent.ConcurrentHashMap;
+import io.livemirror.execution.plan.PlanNode.CteScan;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.executor.Fragment;
+import java.util.HashMap;
+import java.io.IOException;
+import io.livemirror.execution.operator.join.KeySet;
+import java.util.List;
+import io.livemirror.core.error.LivemirrorException;
+import java.util.Map;
+import java.util.Objects;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.core.error.SqlState;
+import java.io.UncheckedIOException;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.smile.SmileFactory;
+import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+
+/**
+ * The form in which a fragment is sent: a version byte, then length-prefixed parts. They are a {@link Header} in Smile,
+ * the batches of each broadcast, and one batch per runtime filter.
+ */
+final class FragmentCodec {
+    private static final byte FORMAT_VERSION = 1;
+    private static final int MAX_REQUEST_BYTES = 256 << 20;
+    private static final int MAX_NESTING_DEPTH = 100_000;
+    private static final int MAX_CACHED_HEADERS = 256;
+    private static final int MAX_CACHED_HEADER_BYTES = 16 << 10;
+    private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                    .streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                    .build())
+            .visibility(PropertyAccessor.ALL, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
+            .registerSubtypes(PlanNode.class.getPermittedSubclasses())
+            .build();
+
+    // Dashboards repeat their plans, and parsing one costs more than scanning a small table.
+    private final Map<ByteBuffer, Header> cachedHeaders = new ConcurrentHashMap<>();
+
+    /** A fragment without its rows, and the settings of its query. */
+    record Header(
+            PlanNode plan,
+            List<BroadcastHeader> broadcasts,
+            List<Integer> filterColumns,
+            String timeZone,
+            long memoryLimitBytes,
+            boolean isAggregateCacheEnabled,
+            boolean isAnalyzed) {}
+
+    record BroadcastHeader(int cteId, int batchCount) {}
+
+    static ByteBuffer encodeRequest(Fragment fragment, QueryRuntime runtime) {
+        List<BroadcastHeader> broadcasts = new ArrayList<>();
+        List<byte[]> parts = new ArrayList<>();
+        long broadcastBytes = fragment.broadcasts().values().stream().mapToLong(RowBuffer::getByteCount).sum();
+        if (broadcastBytes > MAX_REQUEST_BYTES) {
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the broadcast inputs of a join have %d bytes, and the limit is %d".formatted(broadcastBytes, MAX_REQUEST_BYTES));
+        }
+        fragment.broadcasts().forEach((cteId, rows) -> {
+            broadcasts.add(new BroadcastHeader(cteId, rows.getBatchCount()));
+            for (int batchIndex = 0; batchIndex < rows.getBatchCount(); batchIndex++) {
+                parts.add(BatchCodec.encodeBatch(rows.readBatch(batchIndex), 0));
+            }
+        });
+        fragment.filters().forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
+        parts.addFirst(encodeValue(new Header(
+                fragment.plan(),
+                broadcasts,
+                fragment.filters().stream().map(ColumnFilter::column).toList(),
+                runtime.evaluationContext().getTimeZone().getId(),
+                runtime.memory().getLimitBytes(),
+                runtime.isAggregateCacheEnabled(),
+                runtime.counters() != null)));
+        ByteBuffer request = ByteBuffer.allocate(1 + parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum()).put(FORMAT_VERSION);
+        parts.forEach(part -> request.putInt(part.length).put(part));
+        return request.flip();
+    }
+
+    /** Reads the start of a request. {@link #decodeFragment} reads the rest. */
+    Header decodeHeader(ByteBuffer request) {
+        byte version = request.get();
+        if (version != FORMAT_VERSION) {
+            throw LivemirrorException.createUnsupported("fragment format version " + version);
+        }
+        byte[] content = new byte[request.getInt()];
+        request.get(content);
+        Header header = cachedHeaders.get(ByteBuffer.wrap(content));
+        if (header == null) {
+            header = decodeValue(content, new TypeReference<Header>() {});
+            if (cachedHeaders.size() >= MAX_CACHED_HEADERS) {
+                cachedHeaders.clear();
+            }
+            if (content.length <= MAX_CACHED_HEADER_BYTES) {
+                cachedHeaders.put(ByteBuffer.wrap(content), header);
+            }
+        }
+        return header;
+    }
+
+    static Fragment decodeFragment(Header header, ByteBuffer request, OperatorContext context) {
+        Map<Integer, List<DataType>> cteTypes = new HashMap<>();
+        PlanNodes.visitNodes(header.plan(), node -> {
+            if (node instanceof CteScan scan) {
+                cteTypes.put(scan.cteId(), scan.types());
+            }
+        });
+        Map<Integer, RowBuffer> broadcasts = new HashMap<>();
+        for (BroadcastHeader broadcast : header.broadcasts()) {
+            RowBuffer rows = new RowBuffer(Objects.requireNonNull(cteTypes.get(broadcast.cteId())), context);
+            for (int batchIndex = 0; batchIndex < broadcast.batchCount(); batchIndex++) {
+                ByteBuffer part = readPart(request);
+                rows.addBatch(BatchCodec.decodeBatch(part), part.remaining());
+            }
+            broadcasts.put(broadcast.cteId(), rows);
+        }
+        List<ColumnFilter> filters = new ArrayList<>();
+        for (int column : header.filterColumns()) {
+            filters.add(new ColumnFilter(column, KeySet.fromBatch(BatchCodec.decodeBatch(readPart(request)))));
+        }
+        return new Fragment(header.plan(), broadcasts, filters);
+    }
+
+    /** Returns the length-prefixed part at the position of {@code buffer}, and moves past it. */
+    static ByteBuffer readPart(ByteBuffer buffer) {
+        int length = buffer.getInt();
+        ByteBuffer part = buffer.slice(buffer.position(), length);
+        buffer.position(buffer.position() + length);
+        return part;
+    }
+
+    static byte[] encodeValue(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static List<Map<String, Long>> decodeCounters(ByteBuffer part) {
+        byte[] content = new byte[part.remaining()];
+        part.get(content);
+        return decodeValue(content, new TypeReference<List<Map<String, Long>>>() {});
+    }
+
+    private static <T> T decodeValue(byte[] content, TypeReference<T> type) {
+        try {
+            return MAPPER.readValue(content, type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

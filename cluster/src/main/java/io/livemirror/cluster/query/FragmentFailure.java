@@ -1,0 +1,79 @@
+package io.livemirror.cluster.query;
+
+import java.nio.ByteBuffer;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.core.error.SqlState;
+import java.nio.charset.StandardCharsets;
+import io.livemirror.protocol.transport.Transport;
+/** Why a fragment did not finish on one node, and whether another node can do better. */
+final class FragmentFailure extends RuntimeException {
+    static final int ALL_SOURCES = -1;
+
+    /** What the gateway does next. */
+    enum Kind {
+        /** The query fails, because every replica would give this error. */
+        QUERY_ERROR,
+        /** Another replica is preferred, but this one may recover. */
+        UNAVAILABLE,
+        /** This replica cannot serve the source at this snapshot. */
+        REPLICA_ERROR
+    }
+
+    private final Kind kind;
+    private final int sourceId;
+    private final LivemirrorException error;
+
+    FragmentFailure(Kind kind, int sourceId, LivemirrorException error) {
+        super(error.getMessage(), error, false, false);
+        this.kind = kind;
+        this.sourceId = sourceId;
+        this.error = error;
+    }
+
+    static FragmentFailure createUnavailable(int nodeId, String reason) {
+        return new FragmentFailure(
+                Kind.UNAVAILABLE,
+                ALL_SOURCES,
+                new LivemirrorException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "node %d %s".formatted(nodeId, reason)));
+    }
+
+    static FragmentFailure fromThrowable(Throwable cause) {
+        if (cause instanceof FragmentFailure failure) {
+            return failure;
+        }
+        LivemirrorException error = QueryTask.convertFailure(cause);
+        Kind kind = switch (error.getSqlState()) {
+            case IO_ERROR, UNDEFINED_FILE, DATA_CORRUPTED, DISK_FULL, ADMIN_SHUTDOWN -> Kind.REPLICA_ERROR;
+            default -> Kind.QUERY_ERROR;
+        };
+        return new FragmentFailure(kind, ALL_SOURCES, error);
+    }
+
+    static FragmentFailure readFrom(ByteBuffer message) {
+        Kind kind = Kind.values()[message.get()];
+        int sourceId = message.getInt();
+        String text = StandardCharsets.UTF_8.decode(message).toString();
+        int separator = text.indexOf(' ');
+        return new FragmentFailure(kind, sourceId, new LivemirrorException(SqlState.fromCode(text.substring(0, separator)), text.substring(separator + 1)));
+    }
+
+    void sendTo(Transport transport, int gatewayNodeId, long fragmentId) {
+        byte[] text = (error.getSqlState().getCode() + " " + error.getMessage()).getBytes(StandardCharsets.UTF_8);
+        ByteBuffer message = MessageType.FAILURE.createMessage(fragmentId, 1 + Integer.BYTES + text.length);
+        transport.send(gatewayNodeId, Channel.QUERY, message.put((byte) kind.ordinal()).putInt(sourceId).put(text).flip());
+    }
+
+    Kind getKind() {
+        return kind;
+    }
+
+    boolean concernsSource(int candidateSourceId) {
+        return sourceId == ALL_SOURCES || sourceId == candidateSourceId;
+    }
+
+    LivemirrorException getError() {
+        return error;
+    }
+}

@@ -1,0 +1,70 @@
+package io.livemirror.cluster.query;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.executor.Fragment;
+import java.util.List;
+import io.livemirror.core.error.LivemirrorException;
+import java.util.Map;
+import io.livemirror.execution.executor.OrderedOutput;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.executor.PlanCounters;
+import io.livemirror.execution.executor.PlanExecutor;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.core.error.SqlState;
+import java.util.function.Supplier;
+import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.core.schema.TableSchema;
+/** Runs a fragment over this node's pinned sources, for a remote gateway or for the local one. */
+record FragmentRunner(Fragment fragment, FragmentAssignment assignment, List<PinnedSource> sources, QueryRuntime runtime) {
+    /** Receives one source's batches in order. One thread at a time calls it. */
+    @FunctionalInterface
+    interface OrderedConsumer {
+        void acceptBatch(int sourceId, Batch batch);
+    }
+
+    void runUnordered(Supplier<BatchSink> sinkFactory) {
+        checkTablesReady();
+        PlanExecutor.executeFragment(fragment, sources, runtime, sinkFactory);
+    }
+
+    /** Runs a resumable fragment source by source, and omits the rows that were already delivered. */
+    void runOrdered(OrderedConsumer consumer) {
+        checkTablesReady();
+        List<DataType> types = PlanNodes.getOutputTypes(fragment.plan());
+        for (int index = 0; index < sources.size(); index++) {
+            PinnedSource source = sources.get(index);
+            OrderedOutput output = new OrderedOutput(
+                    types, assignment.sources().get(index).deliveredRowCount(), runtime.task(), batch -> consumer.acceptBatch(source.id(), batch));
+            PlanExecutor.executeFragment(fragment, List.of(source), runtime, output::createSink);
+        }
+    }
+
+    /** Returns the counters for EXPLAIN ANALYZE, or none if the query is not analyzed. */
+    List<Map<String, Long>> exportCounters() {
+        PlanCounters counters = runtime.counters();
+        return counters == null ? List.of() : counters.exportFragment(fragment.plan());
+    }
+
+    private void checkTablesReady() {
+        PlanNodes.visitNodes(fragment.plan(), node -> {
+            if (node instanceof TableScan scan) {
+                sources.forEach(source -> checkTableReady(scan.table(), source));
+            }
+        });
+    }
+
+    private static void checkTableReady(TableSchema table, PinnedSource source) {
+        String problem = switch (source.pin().getTableState(table.id())) {
+            case READY -> null;
+            case LOADING -> "the load of table \"%s\" from source \"%s\" is incomplete";
+            case MISSING_DATA ->
+                "table \"%s\" is missing data from source \"%s\": a partial update found no row; truncate or reload the table in that source";
+        };
+        if (problem != null) {
+            throw new LivemirrorException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, problem.formatted(table.formatName(), source.name()));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.livemirror.cluster.query;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ConcurrentHashMap;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.core.error.LivemirrorException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.livemirror.execution.executor.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.core.error.SqlState;
+import java.time.ZoneId;
+/** Runs the fragments that other nodes' gateways send to this one. Its handlers run on network threads. */
+final class FragmentWorker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FragmentWorker.class);
+    private static final int LEASE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
+
+    private final QueryNode node;
+    private final FragmentCodec codec = new FragmentCodec();
+    private final Map<FragmentKey, WorkerFragment> fragments = new ConcurrentHashMap<>();
+
+    private record FragmentKey(int gatewayNodeId, long fragmentId) {}
+
+    FragmentWorker(QueryNode node) {
+        this.node = node;
+    }
+
+    void onStart(int gatewayNodeId, long fragmentId, ByteBuffer message) {
+        boolean hasFreshnessLimit = message.get() != 0;
+        int requestLength = message.getInt();
+        FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
+        WorkerFragment fragment = new WorkerFragment(key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength);
+        fragments.put(key, fragment);
+        fragment.addChunk(0, message);
+    }
+
+    /** Handles a message about a started fragment. */
+    void onMessage(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
+        WorkerFragment fragment = fragments.get(new FragmentKey(gatewayNodeId, fragmentId));
+        if (fragment == null) {
+            if (type == MessageType.POLL) {
+                // If the fragment has finished, its last result arrives first and the gateway ignores this.
+                FragmentFailure.createUnavailable(node.getId(), "has lost a fragment").sendTo(node.transport(), gatewayNodeId, fragmentId);
+            }
+            return;
+        }
+        fragment.idleTickCount.set(0);
+        switch (type) {
+            case CHUNK -> fragment.addChunk(message.getInt(), message);
+            case CREDIT -> fragment.sender.recordCredit(message.getLong());
+            case POLL -> {
+                fragment.sender.recordCredit(message.getLong());
+                fragment.answerPoll();
+            }
+            default -> fragment.cancel("its gateway cancelled it");
+        }
+    }
+
+    void onTick() {
+        for (WorkerFragment fragment : fragments.values()) {
+            if (fragment.idleTickCount.incrementAndGet() > LEASE_TICKS) {
+                fragment.cancel("its gateway did not renew it");
+            }
+        }
+    }
+
+    void cancelAllFragments() {
+        fragments.values().forEach(fragment -> fragment.cancel("the node is shutting down"));
+    }
+
+    private final class WorkerFragment {
+        private final FragmentKey key;
+        private final FragmentAssignment assignment;
+        private final QueryTask task;
+        private final ResultSender sender;
+        private final AtomicInteger idleTickCount = new AtomicInteger();
+        private @Nullable ByteBuffer incompleteRequest;
+        private boolean hasProgressSincePoll;
+
+        WorkerFragment(FragmentKey key, FragmentAssignment assignment, boolean hasFreshnessLimit, int requestLength) {
+            this.key = key;
+            this.assignment = assignment;
+            task = node.scheduler().createTask(hasFreshnessLimit);
+            sender = new ResultSender(node.transport(), key.gatewayNodeId, key.fragmentId, task);
+            incompleteRequest = ByteBuffer.allocate(requestLength);
+        }
+
+        synchronized void addChunk(int offset, ByteBuffer chunk) {
+            ByteBuffer request = incompleteRequest;
+            if (request == null || offset != request.position()) {
+                return;
+            }
+            hasProgressSincePoll = true;
+            if (request.put(chunk).hasRemaining()) {
+                requestChunk(request);
+                return;
+            }
+            incompleteRequest = null;
+            try {
+                // Pinning here, not on a query thread, keeps a wait for a core from outlasting the horizon's grace.
+                PinRegistry.PinnedSources pins = node.pins().pinSources(key.gatewayNodeId, assignment);
+                task.start(() -> runFragment(request.flip(), pins));
+            } catch (FragmentFailure failure) {
+                reportFailure(failure);
+            }
+        }
+
+        synchronized void answerPoll() {
+            if (incompleteRequest != null && !hasProgressSincePoll) {
+                requestChunk(incompleteRequest);
+            }
+            hasProgressSincePoll = false;
+            sender.sendMessage(false);
+        }
+
+        synchronized void cancel(String reason) {
+            incompleteRequest = null;
+            fragments.remove(key);
+            task.cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "node %d stopped a fragment because %s".formatted(node.getId(), reason)));
+        }
+
+        private void requestChunk(ByteBuffer request) {
+            MessageType.CHUNK_REQUEST.sendValues(node.transport(), key.gatewayNodeId, key.fragmentId, request.position());
+        }
+
+        private void runFragment(ByteBuffer request, PinRegistry.PinnedSources pins) {
+            try (pins) {
+                FragmentCodec.Header header = codec.decodeHeader(request);
+                QueryRuntime runtime = node.createRuntime(
+                        task,
+                        header.memoryLimitBytes(),
+                        EvaluationContext.ofTimeZone(ZoneId.of(header.timeZone())),
+                        header.isAggregateCacheEnabled(),
+                        header.isAnalyzed());
+                try (NodeContext context = new NodeContext(runtime, header.plan())) {
+                    Fragment fragment = FragmentCodec.decodeFragment(header, request, context);
+                    FragmentRunner runner = new FragmentRunner(fragment, assignment, pins.sources(), runtime);
+                    if (fragment.isResumable()) {
+                        runner.runOrdered(sender::sendBatch);
+                    } else {
+                        runner.runUnordered(() -> batch -> sender.sendBatch(MessageType.UNORDERED_BATCH_TAG, batch));
+                    }
+                    sender.sendLastMessage(runner.exportCounters());
+                }
+                fragments.remove(key);
+            } catch (RuntimeException | Error e) {
+                reportFailure(FragmentFailure.fromThrowable(e));
+            }
+        }
+
+        private void reportFailure(FragmentFailure failure) {
+            if (failure.getError().getSqlState() == SqlState.INTERNAL_ERROR) {
+                LOGGER.error("a fragment from node {} failed", key.gatewayNodeId, failure.getError());
+            }
+            failure.sendTo(node.transport(), key.gatewayNodeId, key.fragmentId);
+            fragments.remove(key);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.livemirror.cluster.query;
+
+import io.livemirror.execution.plan.PlanNode.Apply;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.executor.GatewayServices;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import java.util.List;
+import io.livemirror.core.error.LivemirrorException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.executor.PlanExecutor;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanRewriter;
+import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.core.error.SqlState;
+import java.util.function.Supplier;
+/** One query on its gateway: chooses the snapshot, waits for admission, runs the plan and fills the result. */
+final class GatewayQuery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayQuery.class);
+    /** A horizon can pass a new snapshot before it is pinned, mainly while sources replay a backlog. */
+    private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
+
+    private final Services services;
+    private final QueryRequest request;
+    private final QueryTask task;
+    private final ResultBuffer result;
+    private final AdmissionQueue admission;
+    private AdmissionQueue.@Nullable Permit permit;
+    private int gatherCount;
+    private boolean hasLoop;
+
+    /** The gateway's components. */
+    record Services(QueryNode node, RemoteFragments remoteFragments, SnapshotChooser chooser, SnapshotRegistry snapshots) {}
+
+    GatewayQuery(Services services, AdmissionQueue admission, QueryRequest request) {
+        this.services = services;
+        this.admission = admission;
+        this.request = request;
+        task = services.node.scheduler().createTask(request.snapshotOptions().hasStalenessLimit());
+        result = new ResultBuffer(task);
+    }
+
+    ResultBuffer getResult() {
+        return result;
+    }
+
+    void start(Runnable completionListener) {
+        task.start(() -> {
+            try {
+                result.finishRows(executeQuery());
+            } catch (RuntimeException | Error e) {
+                LivemirrorException error = QueryTask.convertFailure(e);
+                if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+                    LOGGER.error("a query failed", e);
+                }
+                result.cancel(error);
+            } finally {
+                releasePermit();
+                completionListener.run();
+            }
+        });
+    }
+
+    private @Nullable PlanStatistics executeQuery() {
+        task.throwIfCancelled();
+        PlanNodes.visitNodes(request.plan(), node -> {
+            gatherCount += node instanceof Gather ? 1 : 0;
+            hasLoop |= node instanceof Apply || node instanceof RecursiveUnion;
+        });
+        if (gatherCount == 0 && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
+            return executePlan(null);
+        }
+        SnapshotRegistry.Transaction transaction = (SnapshotRegistry.Transaction) request.transactionSnapshot();
+        QuerySnapshot kept = transaction == null ? null : transaction.retainSnapshot(request.snapshotOptions());
+        if (kept != null) {
+            try {
+                waitForAdmission();
+                services.chooser.checkSnapshot(kept, request.snapshotOptions());
+                return executePlan(kept);
+            } finally {
+                services.snapshots.releaseSnapshot(kept);
+            }
+        }
+        return executeAtNewSnapshot(transaction);
+    }
+
+    private @Nullable PlanStatistics executeAtNewSnapshot(SnapshotRegistry.@Nullable Transaction transaction) {
+        List<SourceDefinition> sources = SnapshotChooser.selectSources(request.catalog(), request.snapshotOptions());
+        for (int attempt = 1; ; attempt++) {
+            // The wait for a snapshot can be long, so it comes first and holds no permit.
+            long timestampMicros = services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task);
+            if (waitForAdmission()) {
+                timestampMicros = services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task);
+            }
+            QuerySnapshot snapshot = services.snapshots.createSnapshot(timestampMicros, sources);
+            try {
+                if (transaction != null) {
+                    transaction.adoptSnapshot(snapshot, request.snapshotOptions());
+                }
+                if (transaction != null || gatherCount > 1 || hasLoop || attempt > 1) {
+                    snapshot.renewLeases();
+                }
+                return executePlan(snapshot);
+            } catch (LivemirrorException e) {
+                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE || result.hasOutput() || attempt == MAX_SNAPSHOT_ATTEMPTS) {
+                    throw e;
+                }
+            } finally {
+                services.snapshots.releaseSnapshot(snapshot);
+            }
+        }
+    }
+
+    /** Returns whether the query had to wait. */
+    private boolean waitForAdmission() {
+        if (permit != null) {
+            return false;
+        }
+        permit = admission.requestPermit(task);
+        boolean mustWait = !permit.isGranted();
+        task.waitUntil(permit::isGranted);
+        return mustWait;
+    }
+
+    private void releasePermit() {
+        if (permit != null) {
+            permit.release();
+        }
+    }
+
+    private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
+        QueryNode node = services.node;
+        QueryRuntime runtime = node.createRuntime(
+                task,
+                request.memoryLimitBytes(),
+                new SnapshotEvaluationContext(request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros()),
+                request.isAggregateCacheEnabled(),
+                request.isAnalyzed());
+        GatherExecution.Query query = null;
+        if (snapshot != null) {
+            result.setSnapshotTimestamp(snapshot.getTimestampMicros());
+            ReplicaChooser replicas = new ReplicaChooser(node.watermarks(), snapshot.getTimestampMicros(), task);
+            query = new GatherExecution.Query(node, services.remoteFragments, snapshot, replicas, runtime);
+        }
+        List<DataType> types = PlanNodes.getOutputTypes(request.plan());
+        PlanExecutor.executePlan(request.plan(), runtime, new ClusterServices(request, query), () -> batch -> outputBatch(types, batch));
+        return runtime.counters();
+    }
+
+    private void outputBatch(List<DataType> types, Batch batch) {
+        if (batch.rowCount() == 0) {
+            return;
+        }
+        BatchBuilder copy = new BatchBuilder(types, batch.rowCount());
+        copy.appendAll(batch);
+        result.addBatch(copy.build(), copy.getRetainedBytes());
+        if (result.isFull()) {
+            // From here the client sets the pace, and an idle cursor must not keep other queries out.
+            releasePermit();
+            result.waitForSpace();
+        }
+    }
+
+    private static boolean isSnapshotTimestampCall(Expression expression) {
+        return expression instanceof Expression.Call call && call.name().equals("snapshot_timestamp");
+    }
+
+    private record ClusterServices(QueryRequest request, GatherExecution.@Nullable Query query) implements GatewayServices {
+        @Override
+        public List<Batch> readVirtualTable(String qualifiedName) {
+            return request.virtualTables().apply(qualifiedName);
+        }
+
+        @Override
+        public void runFragment(Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
+            new GatherExecution(Objects.requireNonNull(query), gather, fragment, context, sinkFactory).produceRows();
+        }
+    }
+}

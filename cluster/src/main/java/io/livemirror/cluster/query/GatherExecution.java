@@ -1,0 +1,248 @@
+package io.livemirror.cluster.query;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchCodec;
+import io.livemirror.execution.operator.BatchSink;
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import java.util.HashMap;
+import java.util.List;
+import io.livemirror.core.error.LivemirrorException;
+import java.util.Map;
+import io.livemirror.execution.operator.MorselSource;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.executor.PlanCounters;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.core.error.SqlState;
+import java.util.function.Supplier;
+/**
+ * Runs one {@link Gather} over the cluster, and delivers each row exactly once although nodes fail.
+ *
+ * <p>The rows of a {@linkplain Fragment#isResumable resumable} fragment are passed on as they arrive and counted per
+ * source, and another replica skips that many. The rows of any other remote fragment are held until it completes, and
+ * discarded if it fails. The local fragment pushes straight into the consumer, since it fails only with the gateway.
+ */
+final class GatherExecution {
+    /** The first timeout for a silent node. It doubles with each failure, in case the node is only overloaded. */
+    private static final int TIMEOUT_TICKS = 6;
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+    /** Beyond this, the rows of a fragment that cannot resume are passed on, and its failure fails the query. */
+    private static final long MAX_HELD_BYTES = 1L << 30;
+
+    private final QueryNode node;
+    private final RemoteFragments remoteFragments;
+    private final QuerySnapshot snapshot;
+    private final ReplicaChooser replicas;
+    private final QueryRuntime runtime;
+    private final Gather gather;
+    private final Fragment fragment;
+    private final OperatorContext context;
+    private final SinkPool sinks;
+    private final Map<Integer, Long> deliveredRowCounts = new HashMap<>();
+    private final List<Attempt> attempts = new ArrayList<>();
+    private final Deque<LocalPart> localParts = new ArrayDeque<>();
+    private @Nullable ByteBuffer encodedRequest;
+
+    /** What a {@link GatherExecution} takes from its query. */
+    record Query(QueryNode node, RemoteFragments remoteFragments, QuerySnapshot snapshot, ReplicaChooser replicas, QueryRuntime runtime) {}
+
+    private record LocalPart(FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
+
+    /** A fragment on another node. */
+    private static final class Attempt {
+        final RemoteFragment remote;
+        final List<SourceDefinition> sources;
+        final RowBuffer heldRows;
+boolean canRestart = true;
+
+        Attempt(RemoteFragment remote, List<SourceDefinition> sources, RowBuffer heldRows) {
+            this.remote = remote;
+            this.sources = sources;
+            this.heldRows = heldRows;
+        }
+    }
+
+    GatherExecution(Query query, Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
+        node = query.node;
+        remoteFragments = query.remoteFragments;
+        snapshot = query.snapshot;
+        replicas = query.replicas;
+        runtime = query.runtime;
+        this.gather = gather;
+        this.fragment = fragment;
+        this.context = context;
+        sinks = new SinkPool(sinkFactory);
+    }
+
+    void produceRows() {
+        List<String> names = gather.sourceNames();
+        List<SourceDefinition> sources = snapshot.getSources().stream().filter(source -> names == null || names.contains(source.name())).toList();
+        if (gather.requiresSingleSource() && sources.size() > 1) {
+            throw new LivemirrorException(SqlState.SERIALIZATION_FAILURE, "the plan is for one source, and the snapshot has %d; run the statement again".formatted(sources.size()));
+        }
+        LocalPart firstLocalPart = null;
+        try {
+            if (sources.isEmpty()) {
+                startLocalPart(sources);
+            }
+            startSources(sources);
+            LocalPart localPart = localParts.poll();
+            firstLocalPart = localPart;
+            // A tiny query does both on one thread, while the other nodes work.
+            context.runInParallel(localPart == null || attempts.isEmpty() ? 1 : 2, index -> {
+                if (index == 0 && localPart != null) {
+                    runLocalPart(localPart);
+                } else {
+                    receiveResults();
+                }
+            });
+        } finally {
+            attempts.forEach(attempt -> remoteFragments.closeFragment(attempt.remote));
+            localParts.forEach(part -> part.pins.close());
+            if (firstLocalPart != null) {
+                firstLocalPart.pins.close();
+            }
+        }
+        sinks.finishSinks(context);
+    }
+
+    private void startSources(List<SourceDefinition> sources) {
+        Map<Integer, List<SourceDefinition>> sourcesByNode = replicas.assignSources(sources);
+        List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
+        List<SourceDefinition> refusedSources = List.of();
+        if (localSources != null && !startLocalPart(localSources)) {
+            refusedSources = localSources;
+        }
+        sourcesByNode.forEach(this::startRemotePart);
+        if (!refusedSources.isEmpty()) {
+            startSources(refusedSources);
+        }
+    }
+
+    private boolean startLocalPart(List<SourceDefinition> sources) {
+        FragmentAssignment assignment = createAssignment(sources);
+        try {
+            localParts.add(new LocalPart(assignment, node.pins().pinSources(node.getId(), assignment)));
+            return true;
+        } catch (FragmentFailure failure) {
+            replicas.recordFailure(node.getId(), sources, failure);
+            return false;
+        }
+    }
+
+    private void startRemotePart(int nodeId, List<SourceDefinition> sources) {
+        if (encodedRequest == null) {
+            encodedRequest = FragmentCodec.encodeRequest(fragment, runtime);
+        }
+        int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
+        RemoteFragment remote = remoteFragments.startFragment(nodeId, createAssignment(sources), encodedRequest, runtime.task(), timeoutTicks);
+        attempts.add(new Attempt(remote, sources, new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context)));
+    }
+
+    private FragmentAssignment createAssignment(List<SourceDefinition> sources) {
+        return new FragmentAssignment(
+                snapshot.getId(),
+                snapshot.getTimestampMicros(),
+                sources.stream()
+                        .map(source -> new FragmentAssignment.Source(source.id(), source.name(), deliveredRowCounts.getOrDefault(source.id(), 0L)))
+                        .toList());
+    }
+
+    private void runLocalPart(LocalPart part) {
+        FragmentRunner runner = new FragmentRunner(fragment, part.assignment, part.pins.sources(), runtime.createFragmentRuntime());
+        if (part.assignment.sources().stream().anyMatch(source -> source.deliveredRowCount() > 0)) {
+            BatchSink sink = sinks.get();
+            runner.runOrdered((_, batch) -> sink.accept(batch));
+            sink.finish();
+        } else {
+            runner.runUnordered(sinks);
+        }
+        importCounters(runner.exportCounters());
+    }
+
+    private void receiveResults() {
+        while (!attempts.isEmpty()) {
+            runtime.task().waitUntil(() -> attempts.stream().anyMatch(attempt -> attempt.remote.hasProgress()));
+            List.copyOf(attempts).forEach(this::consumeProgress);
+            // Failover may have assigned sources to this node.
+            for (LocalPart part = localParts.poll(); part != null; part = localParts.poll()) {
+                try (PinRegistry.PinnedSources _ = part.pins) {
+                    runLocalPart(part);
+                }
+            }
+        }
+    }
+
+    private void consumeProgress(Attempt attempt) {
+        RemoteFragment.Progress progress = attempt.remote.takeProgress();
+        List<Batch> streamedBatches = new ArrayList<>();
+        for (ByteBuffer entries : progress.results()) {
+            while (entries.hasRemaining()) {
+                consumeEntry(attempt, entries.getInt(), FragmentCodec.readPart(entries), streamedBatches);
+            }
+            context.yieldToScheduler();
+        }
+        if (!streamedBatches.isEmpty()) {
+            replicas.recordProgress(attempt.remote.getNodeId());
+            context.runPipeline(MorselSource.ofBatches(streamedBatches), sinks);
+        }
+        FragmentFailure failure = progress.failure();
+        if (failure != null || progress.isComplete()) {
+            attempts.remove(attempt);
+            remoteFragments.closeFragment(attempt.remote);
+        }
+        if (failure != null) {
+            restartAttempt(attempt, failure);
+        } else if (attempt.canRestart && (progress.isComplete() || attempt.heldRows.getByteCount() > MAX_HELD_BYTES)) {
+            attempt.canRestart = false;
+            try (RowBuffer rows = attempt.heldRows) {
+                context.runPipeline(rows.getMorsels(), sinks);
+            }
+        }
+    }
+
+    private void consumeEntry(Attempt attempt, int tag, ByteBuffer content, List<Batch> streamedBatches) {
+        if (tag == MessageType.COUNTERS_TAG) {
+            importCounters(FragmentCodec.decodeCounters(content));
+            return;
+        }
+        Batch batch = BatchCodec.decodeBatch(content);
+        if (tag != MessageType.UNORDERED_BATCH_TAG) {
+            deliveredRowCounts.merge(tag, (long) batch.rowCount(), Long::sum);
+            streamedBatches.add(batch);
+        } else if (attempt.canRestart) {
+            attempt.heldRows.addBatch(batch, content.remaining());
+        } else {
+            streamedBatches.add(batch);
+        }
+    }
+
+    private void restartAttempt(Attempt attempt, FragmentFailure failure) {
+        attempt.heldRows.close();
+        if (!attempt.canRestart) {
+            throw failure.getError();
+        }
+        replicas.recordFailure(attempt.remote.getNodeId(), attempt.sources, failure);
+        context.addCounter("Fragments restarted", 1);
+        startSources(attempt.sources);
+    }
+
+    
+
+    private void importCounters(List<Map<String, Long>> fragmentCounters) {
+        PlanCounters counters = runtime.counters();
+        if (counters != null) {
+            counters.importFragment(gather, fragmentCounters);
+        }
+    }
+}

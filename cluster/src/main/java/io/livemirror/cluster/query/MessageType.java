@@ -1,0 +1,57 @@
+package io.livemirror.cluster.query;
+
+import java.nio.ByteBuffer;
+import io.livemirror.protocol.transport.Channel;
+import java.util.List;
+import io.livemirror.protocol.transport.Transport;
+/**
+ * The messages of {@link Channel#QUERY}. Each starts with its type's code and the id of a fragment or a snapshot, which
+ * the gateway chooses. Any of them may be lost; polls and lease renewals recover from that.
+ */
+enum MessageType {
+    /** To a worker: a {@link FragmentAssignment}, the length of the {@link FragmentCodec} request, and its first chunk. */
+    START,
+    /** To the gateway: the offset of the next chunk of a long request. */
+    CHUNK_REQUEST,
+    /** To a worker: an offset and the request's bytes from there. */
+    CHUNK,
+    /**
+     * To the gateway: a sequence number, whether it is the last, and entries of a tag, a length and content. The tag is
+     * the source id of a resumable fragment's batch, {@link #UNORDERED_BATCH_TAG} or {@link #COUNTERS_TAG}.
+     */
+    RESULT,
+    /** To the gateway: a {@link FragmentFailure}. */
+    FAILURE,
+    /** To a worker: how many bytes of results the gateway has consumed. */
+    CREDIT,
+    /** To a worker: a credit that also renews the fragment's lease and must be answered. */
+    POLL,
+    CANCEL,
+    /** To a serving replica: creates or renews the lease of a timestamp for a list of source ids. */
+    PIN,
+    UNPIN;
+
+    static final int HEADER_BYTES = 1 + Long.BYTES;
+    static final int UNORDERED_BATCH_TAG = -1;
+    static final int COUNTERS_TAG = -2;
+
+    private static final List<MessageType> TYPES = List.of(values());
+
+    static MessageType readType(ByteBuffer message) {
+        return TYPES.get(message.get());
+    }
+
+    /** Returns a buffer with the header written and room for {@code bodyLength} bytes. */
+    ByteBuffer createMessage(long id, int bodyLength) {
+        return ByteBuffer.allocate(HEADER_BYTES + bodyLength).put((byte) ordinal()).putLong(id);
+    }
+
+    /** Sends a message whose body is {@code values}. */
+    void sendValues(Transport transport, int nodeId, long id, long... values) {
+        ByteBuffer message = createMessage(id, Long.BYTES * values.length);
+        for (long value : values) {
+            message.putLong(value);
+        }
+        transport.send(nodeId, Channel.QUERY, message.flip());
+    }
+}

@@ -1,0 +1,130 @@
+package io.livemirror.cluster.query;
+
+import java.nio.ByteBuffer;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.core.time.Clock;
+import io.livemirror.cluster.source.ClusterWatermarks;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.List;
+import io.livemirror.core.error.LivemirrorException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.execution.scheduler.QueryScheduler;
+import java.util.concurrent.ScheduledExecutorService;
+import io.livemirror.cluster.source.ServingStores;
+import java.util.Set;
+import io.livemirror.core.error.SqlState;
+import java.util.concurrent.TimeUnit;
+import io.livemirror.protocol.transport.Transport;
+/** A node's part in distributed queries: the gateway of its own sessions, and the worker of all gateways. */
+public final class QueryService implements QueryGateway, AutoCloseable {
+    static final int TICK_MILLIS = 100;
+    static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryService.class);
+
+    private final QueryNode node;
+    private final GatewayQuery.Services services;
+    private final FragmentWorker worker;
+    // Separate queues keep a burst of scans from delaying dashboards.
+    private final AdmissionQueue freshAdmission;
+    private final AdmissionQueue defaultAdmission;
+    private final Set<GatewayQuery> queries = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("query-timer").daemon().factory());
+
+    private QueryService(QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
+        node = new QueryNode(
+                options,
+                transport,
+                watermarks,
+                new QueryScheduler(options.threadCount()),
+                new MemoryPool(options.memoryBytes()),
+                new PinRegistry(transport.getLocalNodeId(), stores));
+        services = new GatewayQuery.Services(node, new RemoteFragments(transport), new SnapshotChooser(watermarks, Clock.SYSTEM), new SnapshotRegistry(node));
+        worker = new FragmentWorker(node);
+        freshAdmission = new AdmissionQueue(options.maxRunningQueries());
+        defaultAdmission = new AdmissionQueue(options.maxRunningQueries());
+    }
+
+    /** Starts the service and makes it the receiver of {@link Channel#QUERY}. */
+    public static QueryService start(QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
+        QueryService service = new QueryService(options, transport, watermarks, stores);
+        transport.register(Channel.QUERY, service.new Receiver());
+        var _ = service.timer.scheduleWithFixedDelay(service::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        return service;
+    }
+
+    @Override
+    public QueryResult startQuery(QueryRequest request) {
+        GatewayQuery query = new GatewayQuery(services, request.snapshotOptions().hasStalenessLimit() ? freshAdmission : defaultAdmission, request);
+        queries.add(query);
+        query.start(() -> queries.remove(query));
+        return query.getResult();
+    }
+
+    @Override
+    public TransactionSnapshot createTransactionSnapshot() {
+        return services.snapshots().createTransaction();
+    }
+
+    @Override
+    public List<PinStatus> listPins() {
+        return node.pins().listPins();
+    }
+
+    /** Returns the heap bytes that the queries and fragments on this node have reserved. */
+    public long getReservedMemoryBytes() {
+        return node.memory().getReservedBytes();
+    }
+
+    /** Cancels this gateway's queries. Other gateways move this node's fragments to other replicas. */
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        queries.forEach(query -> query.getResult().cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down")));
+        worker.cancelAllFragments();
+        node.pins().releaseAllLeases();
+        node.scheduler().close();
+    }
+
+    private void onTick() {
+        try {
+            services.snapshots().onTick();
+            services.remoteFragments().onTick();
+            worker.onTick();
+            node.pins().onTick();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // Escaping would end the schedule, and with it every lease and timeout.
+            LOGGER.error("the query timer failed", e);
+        }
+    }
+
+    private final class Receiver implements MessageReceiver {
+        @Override
+        public void onMessage(int senderNodeId, ByteBuffer message) {
+            MessageType type = MessageType.readType(message);
+            long id = message.getLong();
+            switch (type) {
+                case START -> worker.onStart(senderNodeId, id, message);
+                case CHUNK, CREDIT, POLL, CANCEL -> worker.onMessage(type, senderNodeId, id, message);
+                case RESULT, FAILURE, CHUNK_REQUEST -> services.remoteFragments().onMessage(type, senderNodeId, id, message);
+                case PIN -> {
+                    long timestampMicros = message.getLong();
+                    long[] sourceIds = new long[message.remaining() / Long.BYTES];
+                    message.asLongBuffer().get(sourceIds);
+                    node.pins().renewLease(senderNodeId, id, timestampMicros, sourceIds);
+                }
+                case UNPIN -> node.pins().releaseLease(senderNodeId, id);
+            }
+        }
+
+        @Override
+        public void onDisconnected(int nodeId) {
+            services.remoteFragments().onDisconnected(nodeId);
+        }
+    }
+}

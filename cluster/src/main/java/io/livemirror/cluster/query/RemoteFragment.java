@@ -1,0 +1,120 @@
+package io.livemirror.cluster.query;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import io.livemirror.protocol.transport.Channel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.protocol.transport.Transport;
+/** The gateway's end of a fragment on another node. Network threads queue its results for the query's thread. */
+final class RemoteFragment {
+    private static final int CHUNK_BYTES = 2 << 20;
+
+    private final Transport transport;
+    private final int nodeId;
+    private final long id;
+    private final ByteBuffer request;
+    private final QueryTask task;
+    private final long startTick;
+    private final int timeoutTicks;
+    private List<ByteBuffer> results = new ArrayList<>();
+    private int nextSequence;
+    private boolean isComplete;
+    private @Nullable FragmentFailure failure;
+    private long consumedBytes;
+    private long creditedBytes;
+
+    /** The entries of the messages that arrived since the last call, and what followed them. */
+    record Progress(List<ByteBuffer> results, boolean isComplete, @Nullable FragmentFailure failure) {}
+
+    RemoteFragment(Transport transport, int nodeId, long id, ByteBuffer request, QueryTask task, long startTick, int timeoutTicks) {
+        this.transport = transport;
+        this.nodeId = nodeId;
+        this.id = id;
+        this.request = request;
+        this.task = task;
+        this.startTick = startTick;
+        this.timeoutTicks = timeoutTicks;
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    synchronized boolean hasProgress() {
+        return !results.isEmpty() || isComplete || failure != null;
+    }
+
+    /** Takes the queued results, and lets the worker send as many bytes again. */
+    synchronized Progress takeProgress() {
+        Progress progress = new Progress(results, isComplete, failure);
+        results = new ArrayList<>();
+        progress.results.forEach(result -> consumedBytes += result.remaining());
+        if (isRunning() && consumedBytes - creditedBytes >= ResultSender.WINDOW_BYTES / 4) {
+            creditedBytes = consumedBytes;
+            MessageType.CREDIT.sendValues(transport, nodeId, id, consumedBytes);
+        }
+        return progress;
+    }
+
+    void sendStart(FragmentAssignment assignment) {
+        ByteBuffer header = MessageType.START.createMessage(id, 1 + Integer.BYTES);
+        header.put((byte) (task.hasFreshnessLimit() ? 1 : 0)).putInt(request.limit()).flip();
+        transport.send(nodeId, Channel.QUERY, header, assignment.encodeAssignment(), sliceChunk(0));
+    }
+
+    void sendChunk(int offset) {
+        transport.send(nodeId, Channel.QUERY, MessageType.CHUNK.createMessage(id, Integer.BYTES).putInt(offset).flip(), sliceChunk(offset));
+    }
+
+    synchronized void cancelIfRunning() {
+        if (!isComplete) {
+            MessageType.CANCEL.sendValues(transport, nodeId, id);
+        }
+    }
+
+    synchronized void onResult(ByteBuffer message) {
+        if (!isRunning()) {
+            return;
+        }
+        if (message.getInt() != nextSequence++) {
+            onFailure(FragmentFailure.createUnavailable(nodeId, "has lost a result message"));
+            return;
+        }
+        isComplete = message.get() != 0;
+        if (message.hasRemaining()) {
+            results.add(ByteBuffer.allocate(message.remaining()).put(message).flip());
+        }
+        if (hasProgress()) {
+            task.signalWaiters();
+        }
+    }
+
+    synchronized void onFailure(FragmentFailure cause) {
+        if (isRunning()) {
+            failure = cause;
+            task.signalWaiters();
+        }
+    }
+
+    synchronized void onTick(long tick, long lastMessageTick) {
+        if (tick - Math.max(startTick, lastMessageTick) > timeoutTicks) {
+            onFailure(FragmentFailure.createUnavailable(nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
+        } else if (isRunning() && tick - startTick > 1) {
+            MessageType.POLL.sendValues(transport, nodeId, id, consumedBytes);
+        }
+    }
+
+    private boolean isRunning() {
+        return !isComplete && failure == null;
+    }
+
+    private ByteBuffer sliceChunk(int offset) {
+        return request.slice(offset, Math.min(CHUNK_BYTES, request.limit() - offset));
+    }
+}

@@ -1,0 +1,89 @@
+package io.livemirror.cluster.query;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchCodec;
+import java.nio.ByteBuffer;
+import io.livemirror.protocol.transport.Channel;
+import java.util.List;
+import io.livemirror.core.error.LivemirrorException;
+import java.util.Map;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.transport.Transport;
+import io.livemirror.core.vector.Vectors;
+/** Sends a fragment's batches to its gateway, several per message, within a window of unconsumed bytes. Thread-safe. */
+final class ResultSender {
+    static final int WINDOW_BYTES = 4 << 20;
+
+    private static final int MESSAGE_BYTES = 128 << 10;
+    private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
+
+    private final Transport transport;
+    private final int gatewayNodeId;
+    private final long fragmentId;
+    private final QueryTask task;
+    private final List<ByteBuffer> entries = new ArrayList<>();
+    private final AtomicLong consumedBytes = new AtomicLong();
+    private final AtomicLong producedBytes = new AtomicLong();
+    private int bufferedBytes;
+    private int nextSequence;
+
+    ResultSender(Transport transport, int gatewayNodeId, long fragmentId, QueryTask task) {
+        this.transport = transport;
+        this.gatewayNodeId = gatewayNodeId;
+        this.fragmentId = fragmentId;
+        this.task = task;
+    }
+
+    /** Adds a batch, and blocks while the window is full. */
+    void sendBatch(int tag, Batch batch) {
+        byte[] entry = BatchCodec.encodeBatch(batch, ENTRY_HEADER_BYTES);
+        if (entry.length > WINDOW_BYTES && batch.rowCount() > 1) {
+            int half = batch.rowCount() / 2;
+            sendBatch(tag, batch.select(Vectors.createRange(0, half), half));
+            sendBatch(tag, batch.select(Vectors.createRange(half, batch.rowCount() - half), batch.rowCount() - half));
+            return;
+        }
+        if (entry.length > Transport.MAX_MESSAGE_BYTES / 2) {
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a row of %d bytes exceeds the limit of %d between nodes".formatted(entry.length, Transport.MAX_MESSAGE_BYTES / 2));
+        }
+        addEntry(tag, entry);
+        task.waitUntil(() -> producedBytes.get() - consumedBytes.get() < WINDOW_BYTES);
+    }
+
+    synchronized void sendLastMessage(List<Map<String, Long>> counters) {
+        if (!counters.isEmpty()) {
+            byte[] content = FragmentCodec.encodeValue(counters);
+            addEntry(MessageType.COUNTERS_TAG, ByteBuffer.allocate(ENTRY_HEADER_BYTES + content.length).put(ENTRY_HEADER_BYTES, content).array());
+        }
+        sendMessage(true);
+    }
+
+    void recordCredit(long totalConsumedBytes) {
+        if (consumedBytes.getAndAccumulate(totalConsumedBytes, Math::max) < totalConsumedBytes) {
+            task.signalWaiters();
+        }
+    }
+
+    /** Sends the buffered entries. Even an empty message shows that the fragment runs and that none was lost. */
+    synchronized void sendMessage(boolean isLast) {
+        ByteBuffer header = MessageType.RESULT.createMessage(fragmentId, Integer.BYTES + 1);
+        entries.addFirst(header.putInt(nextSequence++).put((byte) (isLast ? 1 : 0)).flip());
+        transport.send(gatewayNodeId, Channel.QUERY, entries.toArray(ByteBuffer[]::new));
+        entries.clear();
+        bufferedBytes = 0;
+    }
+
+    private synchronized void addEntry(int tag, byte[] entry) {
+        entries.add(ByteBuffer.wrap(entry).putInt(0, tag).putInt(Integer.BYTES, entry.length - ENTRY_HEADER_BYTES));
+        producedBytes.addAndGet(entry.length);
+        bufferedBytes += entry.length;
+        if (bufferedBytes >= MESSAGE_BYTES) {
+            sendMessage(false);
+        }
+    }
+}

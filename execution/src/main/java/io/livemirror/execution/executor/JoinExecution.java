@@ -1,0 +1,68 @@
+package io.livemirror.execution.executor;
+
+import io.livemirror.execution.plan.PlanNode.Aggregate;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.plan.PlanNode.CteScan;
+import io.livemirror.execution.plan.PlanNode.Filter;
+import io.livemirror.execution.operator.join.HashJoin;
+import java.util.IdentityHashMap;
+import io.livemirror.execution.plan.PlanNode.Join;
+import java.util.List;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanNode.Project;
+import io.livemirror.execution.operator.SinkPool;
+import java.util.function.Supplier;
+/**
+ * Runs a {@link Join}. A co-located one runs source by source, so that each hash table and its runtime filter cover only
+ * one source's keys and tend to fit a core's cache.
+ */
+final class JoinExecution {
+    private JoinExecution() {}
+
+    static void executeJoin(Join node, NodeRun run) {
+        HashJoin shared = run.scope().sharedJoins().get(node);
+        if (shared != null) {
+            shared.probeTable(run.getInput(node.left()), run.filters(), run.sinks());
+        } else if (node.isColocated() && run.scope().sources().size() > 1) {
+            executeBySource(node, run);
+        } else {
+            joinInputs(node, run, run.scope(), run.sinks());
+        }
+    }
+
+    private static void joinInputs(Join node, NodeRun run, Scope scope, Supplier<BatchSink> sinks) {
+        try (HashJoin join = createJoin(node, run)) {
+            join.buildTable(run.executor().createProducer(node.right(), scope), run.filters());
+            join.probeTable(run.executor().createProducer(node.left(), scope), run.filters(), sinks);
+        }
+    }
+
+    private static void executeBySource(Join node, NodeRun run) {
+        IdentityHashMap<Join, HashJoin> sharedJoins = new IdentityHashMap<>();
+        buildSharedJoins(node.left(), run, sharedJoins);
+        buildSharedJoins(node.right(), run, sharedJoins);
+        List<PinnedSource> sources = run.scope().sources();
+        SinkPool pool = new SinkPool(run.sinks());
+        run.context().runInParallel(sources.size(), index -> joinInputs(node, run, run.scope().withSource(sources.get(index), sharedJoins), pool));
+        pool.finishSinks(run.context());
+    }
+
+    /** Builds the table of each broadcast join below {@code node} once, instead of once per source. */
+    private static void buildSharedJoins(PlanNode node, NodeRun run, IdentityHashMap<Join, HashJoin> sharedJoins) {
+        if (node instanceof Join join && join.right() instanceof CteScan) {
+            HashJoin shared = createJoin(join, run);
+            shared.buildTable(run.getInput(join.right()), List.of());
+            sharedJoins.put(join, shared);
+        }
+        // The other nodes may bind values that a join below them depends on.
+        if (node instanceof Join || node instanceof Filter || node instanceof Project || node instanceof Aggregate) {
+            PlanNodes.getInputs(node).forEach(input -> buildSharedJoins(input, run, sharedJoins));
+        }
+    }
+
+    private static HashJoin createJoin(Join node, NodeRun run) {
+        return new HashJoin(run.scope().bindNode(node, Join.class), run.context());
+    }
+}

@@ -1,0 +1,95 @@
+package io.livemirror.execution.executor;
+
+import io.livemirror.execution.operator.BatchSink;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.scheduler.LoopWorker;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanStatistics;
+import java.util.Queue;
+import io.livemirror.execution.memory.SpillFile;
+import java.util.function.Supplier;
+/** The context of one run of one plan node. Closing it releases the node's memory and spill files. */
+public final class NodeContext implements OperatorContext, AutoCloseable {
+    private final QueryRuntime runtime;
+    private final PlanNode node;
+    private final Queue<MemoryReservation> reservations = new ConcurrentLinkedQueue<>();
+    private final Queue<SpillFile> spillFiles = new ConcurrentLinkedQueue<>();
+
+    public NodeContext(QueryRuntime runtime, PlanNode node) {
+        this.runtime = runtime;
+        this.node = node;
+    }
+
+    @Override
+    public EvaluationContext getEvaluationContext() {
+        return runtime.evaluationContext();
+    }
+
+    @Override
+    public boolean isAggregateCacheEnabled() {
+        return runtime.isAggregateCacheEnabled();
+    }
+
+    @Override
+    public int getParallelism() {
+        return runtime.task().getParallelism();
+    }
+
+    @Override
+    public void runPipeline(MorselSource source, Supplier<BatchSink> sinkFactory) {
+        runtime.task().runParallel(source.getMorselCount(), () -> new PipelineWorker(source.createReader(), sinkFactory.get()));
+    }
+
+    @Override
+    public void yieldToScheduler() {
+        runtime.task().yieldSlot();
+    }
+
+    @Override
+    public MemoryReservation createReservation() {
+        MemoryReservation reservation = runtime.memory().createReservation();
+        reservations.add(reservation);
+        return reservation;
+    }
+
+    @Override
+    public SpillFile createSpillFile() {
+        SpillFile file = new SpillFile(runtime.spillDirectory());
+        spillFiles.add(file);
+        return file;
+    }
+
+    @Override
+    public void addCounter(String name, long amount) {
+        PlanCounters counters = runtime.counters();
+        if (counters != null) {
+            counters.addCounter(node, name, amount);
+        }
+    }
+
+    @Override
+    public void close() {
+        reservations.forEach(MemoryReservation::close);
+        for (SpillFile file : spillFiles) {
+            addCounter(PlanStatistics.SPILLED_BYTES, file.getByteCount());
+            file.close();
+        }
+    }
+
+    private record PipelineWorker(MorselSource.Reader reader, BatchSink sink) implements LoopWorker {
+        @Override
+        public void processItem(int morselIndex) {
+            reader.readMorsel(morselIndex, sink);
+            sink.finishMorsel(morselIndex);
+        }
+
+        @Override
+        public void finish() {
+            sink.finish();
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.livemirror.execution.executor;
+
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryPool;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.livemirror.execution.scheduler.QueryTask;
+/**
+ * The resources and settings of one query on one node.
+ *
+ * @param memory the query's share of the node's memory
+ * @param counters where operators count for EXPLAIN ANALYZE, or null
+ */
+public record QueryRuntime(
+        QueryTask task,
+        MemoryPool memory,
+        Path spillDirectory,
+        EvaluationContext evaluationContext,
+        boolean isAggregateCacheEnabled,
+        @Nullable PlanCounters counters) {
+    /** Returns the runtime of a fragment of this query that runs on the same node. */
+    public QueryRuntime createFragmentRuntime() {
+        return new QueryRuntime(
+                task,
+                memory,
+                spillDirectory,
+                EvaluationContext.ofTimeZone(evaluationContext.getTimeZone()),
+                isAggregateCacheEnabled,
+                counters == null ? null : new PlanCounters());
+    }
+}

@@ -1,0 +1,45 @@
+package io.livemirror.execution.operator;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.type.DataType;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.vector.VectorBuilder;
+/** Some columns of a batch as keys, whose representations are equal exactly if the SQL values are. */
+public record KeyColumns(List<Integer> columns, List<DataType> keyTypes) {
+    public static KeyColumns ofInput(List<DataType> inputTypes, List<Integer> columns) {
+        return new KeyColumns(columns, PlanNodes.selectTypes(inputTypes, columns));
+    }
+
+    public static KeyColumns ofAllColumns(List<DataType> inputTypes) {
+        return new KeyColumns(IntStream.range(0, inputTypes.size()).boxed().toList(), inputTypes);
+    }
+
+    /** Returns a type that holds the keys of {@code type}. */
+    public static DataType getStorageType(DataType type) {
+        return type.getPhysicalType() == PhysicalType.LONG ? DataType.BIGINT : DataType.BYTEA;
+    }
+
+    public ColumnVector[] computeKeys(Batch batch) {
+        ColumnVector[] keys = new ColumnVector[columns.size()];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = ValueOrder.toKeyVector(keyTypes.get(index), batch.columns()[columns.get(index)], batch.rowCount());
+        }
+        return keys;
+    }
+
+    /** Returns a copy of one row of {@code keys}, for {@link KeyComparisons#areRowsEqual} at row 0. */
+    public ColumnVector[] copyKeyRow(ColumnVector[] keys, int row) {
+        ColumnVector[] copies = new ColumnVector[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            VectorBuilder builder = new VectorBuilder(getStorageType(keyTypes.get(index)));
+            builder.appendValue(keys[index], row);
+            copies[index] = builder.build();
+        }
+        return copies;
+    }
+}

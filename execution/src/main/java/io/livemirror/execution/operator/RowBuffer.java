@@ -1,0 +1,152 @@
+package io.livemirror.execution.operator;
+
+import java.util.ArrayList;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.type.DataType;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.livemirror.execution.memory.MemoryReservation;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.core.vector.VectorBuilder;
+/** Materialized rows: in memory while the query's limit allows, and in a spill file beyond. Thread-safe. */
+public final class RowBuffer implements AutoCloseable {
+    /** An operator holds up to this much without a reservation, so that small inputs never go to disk. */
+    public static final long UNRESERVED_BYTES = 128 << 10;
+
+    private final List<DataType> types;
+    private final OperatorContext context;
+    private final MemoryReservation reservation;
+    private final List<Batch> batches = new ArrayList<>();
+    private @Nullable SpillFile spillFile;
+    private long rowCount;
+    private long memoryBytes;
+
+    public RowBuffer(List<DataType> types, OperatorContext context) {
+        this.types = types;
+        this.context = context;
+        reservation = context.createReservation();
+    }
+
+    /** Returns a buffer of all rows of {@code input}. */
+    public static RowBuffer collectRows(
+            RowProducer input, List<ColumnFilter> filters, List<DataType> types, OperatorContext context) {
+        RowBuffer buffer = new RowBuffer(types, context);
+        input.produceRows(filters, buffer::createSink);
+        return buffer;
+    }
+
+    /** Returns a sink that merges small batches. Its last rows are added when it finishes. */
+    public BatchSink createSink() {
+        return new BatchSink() {
+            private @Nullable BatchBuilder builder;
+
+            @Override
+            public void accept(Batch batch) {
+                if (batch.rowCount() == 0) {
+return;
+}
+if (builder == null) {
+                    builder = new BatchBuilder(types, batch.rowCount());
+                }
+                builder.appendAll(batch);
+                if (builder.getRowCount() >= Batch.TARGET_ROW_COUNT / 2) {
+                    finish();
+                }
+            }
+
+            @Override
+            public void finish() {
+                if (builder != null) {
+                    addBatch(builder.build(), builder.getRetainedBytes());
+                    builder = null;
+                }
+            }
+        };
+    }
+
+    /** Adds a batch of {@code byteCount} heap bytes without copying it. */
+    public void addBatch(Batch batch, long byteCount) {
+        SpillFile file;
+        synchronized (this) {
+            rowCount += batch.rowCount();
+            if (spillFile == null) {
+                if (memoryBytes + byteCount <= UNRESERVED_BYTES || reservation.tryResize(memoryBytes + byteCount)) {
+                    memoryBytes += byteCount;
+                    batches.add(batch);
+                    return;
+                }
+                spillFile = context.createSpillFile();
+                // Rows that have outgrown memory leave all of it to the query's other operators.
+                batches.forEach(spillFile::appendBatch);
+                releaseMemory();
+            }
+            file = spillFile;
+        }
+        file.appendBatch(batch);
+    }
+
+    public synchronized long getRowCount() {
+        return rowCount;
+    }
+
+    
+
+    public synchronized boolean isSpilled() {
+        return spillFile != null;
+    }
+
+    public synchronized int getBatchCount() {
+        return spillFile == null ? batches.size() : spillFile.getBatchCount();
+    }
+
+    /** Returns a batch, which stays valid. It may be called only after the last batch was added. */
+    public Batch readBatch(int batchIndex) {
+        return spillFile == null ? batches.get(batchIndex) : spillFile.readBatch(batchIndex);
+    }
+
+    public MorselSource getMorsels() {
+        return MorselSource.ofReader(getBatchCount(), (index, sink) -> sink.accept(readBatch(index)));
+    }
+
+    /** Returns all rows as one batch. The caller has reserved memory for it. */
+    public Batch concatenateBatches() {
+        int batchCount = getBatchCount();
+        if (batchCount == 1) {
+            return readBatch(0);
+        }
+        int totalRowCount = Math.toIntExact(getRowCount());
+        List<Batch> parts = IntStream.range(0, batchCount).mapToObj(this::readBatch).toList();
+        ColumnVector[] columns = new ColumnVector[types.size()];
+        context.runInParallel(columns.length, column -> {
+            VectorBuilder builder = new VectorBuilder(types.get(column), totalRowCount);
+            for (Batch part : parts) {
+                builder.appendAll(part.columns()[column], part.rowCount());
+                context.yieldToScheduler();
+            }
+            columns[column] = builder.build();
+        });
+        return new Batch(columns, totalRowCount);
+    }
+
+    /** Returns the size of the rows in memory or on disk. */
+    public synchronized long getByteCount() {
+        return spillFile == null ? memoryBytes : spillFile.getByteCount();
+    }
+
+    @Override
+    public synchronized void close() {
+        releaseMemory();
+        if (spillFile != null) {
+            spillFile.close();
+        }
+    }
+
+    private void releaseMemory() {
+        batches.clear();
+        memoryBytes = 0;
+        reservation.close();
+    }
+}

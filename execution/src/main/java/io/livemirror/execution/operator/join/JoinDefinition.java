@@ -1,0 +1,134 @@
+package io.livemirror.execution.operator.join;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import java.util.Comparator;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Expression;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import io.livemirror.execution.plan.PlanNode.Join;
+import io.livemirror.execution.plan.JoinKey;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.execution.operator.KeyColumns;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.core.type.ValueOrder;
+/** A join's plan node, resolved to what the threads of the build and the probe need. Immutable. */
+final class JoinDefinition {
+    final JoinType type;
+    final List<DataType> leftTypes;
+    final List<DataType> rightTypes;
+    /** The keys, with those of {@link JoinKey.NullMode#UNKNOWN} last. */
+    final List<JoinKey> keys;
+    /** The number of leading keys whose comparison is never unknown. */
+    final int definiteKeyCount;
+
+    final KeyColumns leftKeys;
+    final KeyColumns rightKeys;
+    final @Nullable Expression condition;
+    /** Indexes into the left columns followed by the right ones. The index after those is the mark. */
+    final int[] outputColumns;
+
+    JoinDefinition(Join node) {
+condition = node.condition();
+        type = node.type();
+        leftTypes = PlanNodes.getOutputTypes(node.left());
+        rightTypes = PlanNodes.getOutputTypes(node.right());
+        keys = node.keys().stream()
+                .sorted(Comparator.comparing(this::isNullAware))
+                .toList();
+        definiteKeyCount = (int) keys.stream().filter(key -> !isNullAware(key)).count();
+        List<DataType> keyTypes = keys.stream()
+                .map(key -> findKeyType(leftTypes.get(key.leftColumn()), rightTypes.get(key.rightColumn())))
+                .toList();
+        leftKeys = new KeyColumns(keys.stream().map(JoinKey::leftColumn).toList(), keyTypes);
+        rightKeys = new KeyColumns(keys.stream().map(JoinKey::rightColumn).toList(), keyTypes);
+        int markColumn = leftTypes.size() + rightTypes.size();
+        int[] definedColumns = IntStream.rangeClosed(0, markColumn)
+                .filter(column -> column == markColumn
+                        ? type == JoinType.MARK
+                        : (column < leftTypes.size() ? type.hasLeftColumns() : type.hasRightColumns()))
+                .toArray();
+        List<Integer> selected = node.outputColumns();
+        outputColumns = selected == null
+                ? definedColumns
+                : selected.stream().mapToInt(index -> definedColumns[index]).toArray();
+    }
+
+    boolean hasNullAwareKeys() {
+        return definiteKeyCount < keys.size();
+    }
+
+    /** Returns whether a left row without a match has no effect on the output. */
+    boolean dropsUnmatchedLeft() {
+        return switch (type) {
+            case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI -> true;
+            case LEFT, FULL, SINGLE, ANTI, MARK, NULL_AWARE_ANTI -> false;
+        };
+    }
+
+    /** Returns whether the output depends on which right rows have a match. */
+    boolean tracksRightMatches() {
+        return type == JoinType.RIGHT || type == JoinType.FULL || !type.hasLeftColumns();
+    }
+
+    /** Returns whether the code of a row's first {@code keyCount} keys identifies their values. */
+    boolean hasExactCodes(int keyCount) {
+        return keyCount == 0
+                || (keyCount == 1
+                        && keys.getFirst().nullMode() != JoinKey.NullMode.EQUAL
+                        && leftKeys.keyTypes().getFirst().getPhysicalType() == PhysicalType.LONG);
+    }
+
+    /** Returns the flags of the rows that a null in the first {@code keyCount} keys keeps from matching, if any. */
+    boolean @Nullable [] findUnmatchableRows(ColumnVector[] keyVectors, int keyCount, int rowCount) {
+        boolean[] flags = null;
+        for (int index = 0; index < keyCount; index++) {
+            boolean[] nulls = keyVectors[index].nulls();
+            if (nulls != null && keys.get(index).nullMode() != JoinKey.NullMode.EQUAL) {
+                flags = flags == null ? new boolean[rowCount] : flags;
+                for (int row = 0; row < rowCount; row++) {
+                    flags[row] |= nulls[row];
+                }
+            }
+        }
+        return flags;
+    }
+
+    /** Returns whether a row has a null in one of the keys whose comparison that makes unknown. */
+    boolean hasUnknownKey(ColumnVector[] keyVectors, int row) {
+        for (int index = definiteKeyCount; index < keyVectors.length; index++) {
+            if (keyVectors[index].isNull(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the output batch. The mark is requested as the column after the right ones. */
+    Batch assembleOutput(int rowCount, IntFunction<ColumnVector> leftColumns, IntFunction<ColumnVector> rightColumns) {
+        ColumnVector[] columns = new ColumnVector[outputColumns.length];
+        for (int index = 0; index < columns.length; index++) {
+            int column = outputColumns[index];
+            columns[index] = column < leftTypes.size() ? leftColumns.apply(column) : rightColumns.apply(column - leftTypes.size());
+        }
+        return new Batch(columns, rowCount);
+    }
+
+    private boolean isNullAware(JoinKey key) {
+        return key.nullMode() == JoinKey.NullMode.UNKNOWN && (type == JoinType.MARK || type == JoinType.NULL_AWARE_ANTI);
+    }
+
+    private static DataType findKeyType(DataType left, DataType right) {
+        if (left.equals(right)) {
+            return left;
+        }
+        if (ValueOrder.isIdentity(left) && ValueOrder.isIdentity(right) && left.scale() == right.scale()) {
+            return left.precision() >= right.precision() ? left : right;
+        }
+        return left.removeModifiers();
+    }
+}

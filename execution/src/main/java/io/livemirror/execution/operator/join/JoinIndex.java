@@ -1,0 +1,111 @@
+package io.livemirror.execution.operator.join;
+
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.operator.OperatorContext;
+import java.lang.invoke.VarHandle;
+/**
+ * Maps a 64-bit code, which is a key or a hash of keys, to the chain of build rows that have it. If the codes have an
+ * exact {@link KeySet}, a code's slot is its rank in that bitmap: no collision, no comparison, and sequential access
+ * for probe rows in key order. Otherwise the slots are an open-addressing table.
+ */
+final class JoinIndex {
+    static final int NO_ROW = -1;
+    /** An upper bound on the size of an index, apart from a sparse bitmap. */
+    static final int BYTES_PER_ROW = 24;
+
+    private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
+
+    private final long[] codes;
+    private final KeySet keySet;
+    private final int[] wordRanks;
+    // Both hold a row index plus 1, so that a new array is empty.
+    private final int[] slots;
+    private final int[] nextRows;
+    private boolean hasDuplicates;
+
+    JoinIndex(long[] codes, boolean @Nullable [] excluded, int rowCount, OperatorContext context) {
+        this.codes = codes;
+        keySet = KeySet.build(codes, excluded, rowCount, context);
+        wordRanks = new int[keySet.isExact() ? keySet.getWords().length : 0];
+        int distinctCount = 0;
+        for (int wordIndex = 0; wordIndex < wordRanks.length; wordIndex++) {
+            wordRanks[wordIndex] = distinctCount;
+            distinctCount += Long.bitCount(keySet.getWords()[wordIndex]);
+        }
+        slots = new int[keySet.isExact() ? distinctCount : 2 * rowCount + 1];
+        boolean isKnownUnique = distinctCount == rowCount;
+        nextRows = new int[isKnownUnique ? 0 : rowCount];
+        boolean isShared = RowRanges.isSplit(rowCount) && !isKnownUnique;
+        RowRanges.forEachRange(rowCount, context, (start, end) -> {
+            for (int row = end - 1; row >= start; row--) {
+                if (excluded == null || !excluded[row]) {
+                    insertRow(row, isShared);
+                }
+            }
+        });
+    }
+
+    KeySet getKeySet() {
+        return keySet;
+    }
+
+    boolean hasDuplicates() {
+        return hasDuplicates;
+    }
+
+    /** Returns the next build row with the same code, or {@link #NO_ROW}. */
+    int getNextRow(int buildRow) {
+        return hasDuplicates ? nextRows[buildRow] - 1 : NO_ROW;
+    }
+
+    /** Writes each probe row that has a chain, in ascending order, and the chain's first row. Returns their count. */
+    int findChains(long[] probeCodes, boolean @Nullable [] excluded, int count, int[] probeRows, int[] buildRows) {
+        int candidateCount = keySet.selectMembers(probeCodes, count, probeRows);
+        int chainCount = 0;
+        for (int index = 0; index < candidateCount; index++) {
+            int probeRow = probeRows[index];
+            int buildRow = slots[findSlot(probeCodes[probeRow])] - 1;
+            probeRows[chainCount] = probeRow;
+            buildRows[chainCount] = buildRow;
+            chainCount += buildRow == NO_ROW || (excluded != null && excluded[probeRow]) ? 0 : 1;
+        }
+        return chainCount;
+    }
+
+    /** Returns the slot of {@code code}, or the empty one that it would take. With a bitmap, it must be a member. */
+    private int findSlot(long code) {
+        if (keySet.isExact()) {
+            long offset = code - keySet.getMinimum();
+            int wordIndex = (int) (offset >>> 6);
+            return wordRanks[wordIndex] + Long.bitCount(keySet.getWords()[wordIndex] & ((1L << offset) - 1));
+        }
+        int slot = KeySet.mapToIndex(KeySet.hashKey(code), slots.length);
+        for (int entry = slots[slot]; entry != 0 && codes[entry - 1] != code; entry = slots[slot]) {
+            slot = slot + 1 == slots.length ? 0 : slot + 1;
+        }
+        return slot;
+    }
+
+    private void insertRow(int row, boolean isShared) {
+        long code = codes[row];
+        int slot = findSlot(code);
+        int previous = slots[slot];
+        if (isShared) {
+            // Another thread may have taken an empty slot for a different code.
+            while ((previous != 0 && !keySet.isExact() && codes[previous - 1] != code)
+                    || !SLOTS.compareAndSet(slots, slot, previous, row + 1)) {
+                slot = findSlot(code);
+                previous = (int) SLOTS.getVolatile(slots, slot);
+            }
+        } else {
+            slots[slot] = row + 1;
+        }
+        if (previous != 0) {
+            nextRows[row] = previous;
+            if (!hasDuplicates) {
+                hasDuplicates = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.livemirror.execution.operator.join;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.execution.plan.JoinKey;
+import io.livemirror.core.vector.KeyHashes;
+import java.util.List;
+import io.livemirror.core.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.operator.ValueFilter;
+/** The rows of a join's build side in memory, and their indexes. Immutable, so threads and sources can share it. */
+final class JoinTable {
+    /** Up to this size, text columns are output as dictionaries, which lets consumers work once per build row. */
+    private static final int MAX_DICTIONARY_ROWS = 1024;
+
+    final Batch rows;
+    final ColumnVector[] keys;
+    final JoinIndex index;
+    /** For a null-aware join: all rows by their definite keys alone. */
+    final @Nullable JoinIndex definiteIndex;
+    /** For a null-aware join: the rows that have an unknown key, by their definite keys. */
+    final @Nullable JoinIndex unknownRowIndex;
+
+    private final JoinDefinition definition;
+    private final @Nullable BytesVector[] dictionaries;
+
+    JoinTable(JoinDefinition definition, Batch rows, OperatorContext context) {
+        this.definition = definition;
+        this.rows = rows;
+        int rowCount = rows.rowCount();
+        keys = definition.rightKeys.computeKeys(rows);
+        index = new JoinIndex(
+                computeCodes(keys.length, context),
+                definition.findUnmatchableRows(keys, keys.length, rowCount),
+                rowCount,
+                context);
+        if (definition.hasNullAwareKeys()) {
+            long[] codes = computeCodes(definition.definiteKeyCount, context);
+            boolean[] unmatchable = definition.findUnmatchableRows(keys, definition.definiteKeyCount, rowCount);
+            definiteIndex = new JoinIndex(codes, unmatchable, rowCount, context);
+            boolean[] excluded = new boolean[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                excluded[row] = (unmatchable != null && unmatchable[row]) || !definition.hasUnknownKey(keys, row);
+            }
+            unknownRowIndex = new JoinIndex(codes, excluded, rowCount, context);
+        } else {
+            definiteIndex = null;
+            unknownRowIndex = null;
+        }
+        dictionaries = new BytesVector[rows.columns().length];
+        for (int column = 0; column < dictionaries.length && rowCount <= MAX_DICTIONARY_ROWS; column++) {
+            if (rows.columns()[column] instanceof BytesVector bytes
+                    && bytes.nulls() == null
+                    && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC) {
+                dictionaries[column] = bytes;
+            }
+        }
+    }
+
+    ColumnVector selectColumn(int column, int[] buildRows, int count) {
+        BytesVector dictionary = dictionaries[column];
+        return dictionary == null
+                ? rows.columns()[column].select(buildRows, count)
+                : new DictionaryVector(Arrays.copyOf(buildRows, count), null, dictionary, rows.rowCount());
+    }
+
+    /** Returns filters on the left input's columns that accept every row with a match. */
+    List<ColumnFilter> createRuntimeFilters(OperatorContext context) {
+        List<ColumnFilter> filters = new ArrayList<>();
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            JoinKey key = definition.keys.get(keyIndex);
+            if (keys[keyIndex] instanceof LongVector values
+                    && (key.nullMode() != JoinKey.NullMode.EQUAL || values.nulls() == null)
+                    && ValueFilter.supportsType(definition.leftTypes.get(key.leftColumn()))) {
+                KeySet keySet = definition.hasExactCodes(keys.length)
+                        ? index.getKeySet()
+                        : KeySet.build(values.values(), values.nulls(), rows.rowCount(), context);
+                filters.add(new ColumnFilter(key.leftColumn(), keySet));
+            }
+        }
+        return filters;
+    }
+
+    private long[] computeCodes(int keyCount, OperatorContext context) {
+        if (keyCount == 1 && definition.hasExactCodes(1)) {
+            return ((LongVector) keys[0]).values();
+        }
+        long[] codes = new long[rows.rowCount()];
+        ColumnVector[] hashedKeys = Arrays.copyOf(keys, keyCount);
+        RowRanges.forEachRange(codes.length, context, (start, end) -> KeyHashes.hashRange(hashedKeys, start, end, codes));
+        return codes;
+    }
+}

@@ -1,0 +1,207 @@
+package io.livemirror.execution.operator.join;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.ValueFilter;
+import java.lang.invoke.VarHandle;
+/**
+ * The keys of a join's build side: an exact bitmap if their range is narrow enough, and a Bloom filter otherwise. It
+ * rejects probe rows before the hash table is touched, in the join itself or as a runtime filter in a scan.
+ */
+public final class KeySet implements ValueFilter {
+    /** A bitmap this small is exact and stays in the L2 cache, however few keys it holds. */
+    private static final long ALWAYS_EXACT_RANGE = 1 << 20;
+
+    private static final int MAX_EXACT_BITS_PER_KEY = 256;
+    private static final long MAX_EXACT_RANGE = 1L << 33;
+    private static final int BLOOM_BITS_PER_KEY = 16;
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final int SAMPLED_VALUE_COUNT = 1 << 18;
+    private static final int HEADER_WORDS = 3;
+private static final int MAX_SENT_WORDS = 1 << 20;
+    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+
+    private final long minimum;
+    private final long maximum;
+    private final boolean isExact;
+    private final long[] words;
+    // The sample's updates may race: it only decides whether the filter is worth its time.
+    private int testedCount;
+    private int acceptedCount;
+
+    private KeySet(long minimum, long maximum, boolean isExact, long[] words) {
+        this.minimum = minimum;
+        this.maximum = maximum;
+        this.isExact = isExact;
+        this.words = words;
+    }
+
+    /** Returns the set of the first {@code count} of {@code keys}, without those that are {@code excluded}. */
+    static KeySet build(long[] keys, boolean @Nullable [] excluded, int count, OperatorContext context) {
+        AtomicLong minimum = new AtomicLong(Long.MAX_VALUE);
+        AtomicLong maximum = new AtomicLong(Long.MIN_VALUE);
+        RowRanges.forEachRange(count, context, (start, end) -> {
+            long low = Long.MAX_VALUE;
+            long high = Long.MIN_VALUE;
+            for (int row = start; row < end; row++) {
+                if (excluded == null || !excluded[row]) {
+                    low = Math.min(low, keys[row]);
+                    high = Math.max(high, keys[row]);
+                }
+            }
+            minimum.accumulateAndGet(low, Math::min);
+            maximum.accumulateAndGet(high, Math::max);
+        });
+        if (minimum.get() > maximum.get()) {
+            return new KeySet(1, 0, true, new long[1]);
+        }
+        long range = maximum.get() - minimum.get();
+        boolean isExact = range >= 0
+                && range < Math.clamp((long) MAX_EXACT_BITS_PER_KEY * count, ALWAYS_EXACT_RANGE, MAX_EXACT_RANGE);
+        // An exact bitmap ends with a zero bit, to which all values outside the range are mapped.
+        long bitCount = isExact ? range + 2 : (long) BLOOM_BITS_PER_KEY * count;
+        KeySet set = new KeySet(minimum.get(), maximum.get(), isExact, new long[(int) Math.ceilDiv(bitCount, Long.SIZE)]);
+        boolean isShared = RowRanges.isSplit(count);
+        RowRanges.forEachRange(count, context, (start, end) -> set.addKeys(keys, excluded, start, end, isShared));
+        return set;
+    }
+
+    /** Returns the set that {@link #toBatch} wrote. */
+    public static KeySet fromBatch(Batch batch) {
+        long[] values = ((LongVector) batch.columns()[0]).values();
+        return new KeySet(values[0], values[1], values[2] != 0, Arrays.copyOfRange(values, HEADER_WORDS, batch.rowCount()));
+    }
+
+    /** Returns the set as one bigint column, to be sent with a fragment. */
+    public Batch toBatch() {
+        long[] values = new long[HEADER_WORDS + words.length];
+        values[0] = minimum;
+        values[1] = maximum;
+        values[2] = isExact ? 1 : 0;
+        System.arraycopy(words, 0, values, HEADER_WORDS, words.length);
+        return new Batch(new ColumnVector[] {new LongVector(values, null)}, values.length);
+    }
+
+    /** Returns whether the set is small enough to be sent to other nodes. */
+public boolean isWorthSending() {
+return words.length <= MAX_SENT_WORDS;
+}
+
+    @Override
+    public long getMinimum() {
+        return minimum;
+    }
+
+    @Override
+    public long getMaximum() {
+        return maximum;
+    }
+
+    @Override
+    public boolean acceptsNull() {
+        return false;
+    }
+
+    @Override
+    public boolean hasValueFilter() {
+        return testedCount < SAMPLED_VALUE_COUNT || acceptedCount < testedCount / 4 * 3;
+    }
+
+    @Override
+    public int filterValues(long[] values, int count, int[] selection) {
+        int selectedCount = selectMembers(values, count, selection);
+        if (testedCount < SAMPLED_VALUE_COUNT) {
+            testedCount += count;
+            acceptedCount += selectedCount;
+        }
+        return selectedCount;
+    }
+
+    boolean isExact() {
+        return isExact;
+    }
+
+    /** Returns the bitmap of an exact set, in which bit {@code i} stands for the minimum plus {@code i}. */
+    long[] getWords() {
+        return words;
+    }
+
+    /** Writes the indexes of the values that may be in the set to {@code selection}, and returns their count. */
+    int selectMembers(long[] values, int count, int[] selection) {
+        return isExact ? selectByBitmap(values, count, selection) : selectByBloomFilter(values, count, selection);
+    }
+
+    private int selectByBitmap(long[] values, int count, int[] selection) {
+        long[] bitmap = words;
+        long base = minimum;
+        long outsideOffset = maximum - minimum + 1;
+        int selectedCount = 0;
+        for (int index = 0; index < count; index++) {
+            long offset = values[index] - base;
+            offset = Long.compareUnsigned(offset, outsideOffset) < 0 ? offset : outsideOffset;
+            selection[selectedCount] = index;
+            selectedCount += (int) (bitmap[(int) (offset >>> 6)] >>> offset) & 1;
+        }
+        return selectedCount;
+    }
+
+    private int selectByBloomFilter(long[] values, int count, int[] selection) {
+        long[] filter = words;
+        int selectedCount = 0;
+        for (int index = 0; index < count; index++) {
+            long hash = hashKey(values[index]);
+            long mask = computeBloomMask(hash);
+            selection[selectedCount] = index;
+            selectedCount += (filter[mapToIndex(hash, filter.length)] & mask) == mask ? 1 : 0;
+        }
+        return selectedCount;
+    }
+
+    private void addKeys(long[] keys, boolean @Nullable [] excluded, int start, int end, boolean isShared) {
+        // Consecutive keys often share a word, which then takes one atomic operation.
+        int pendingIndex = 0;
+        long pendingBits = 0;
+        for (int row = start; row < end; row++) {
+            if (excluded != null && excluded[row]) {
+                continue;
+            }
+            long position = isExact ? keys[row] - minimum : hashKey(keys[row]);
+            int wordIndex = isExact ? (int) (position >>> 6) : mapToIndex(position, words.length);
+            if (wordIndex != pendingIndex) {
+                setBits(pendingIndex, pendingBits, isShared);
+                pendingIndex = wordIndex;
+                pendingBits = 0;
+            }
+            pendingBits |= isExact ? 1L << position : computeBloomMask(position);
+        }
+        setBits(pendingIndex, pendingBits, isShared);
+    }
+
+    private void setBits(int wordIndex, long bits, boolean isShared) {
+        if (!isShared) {
+            words[wordIndex] |= bits;
+        } else if ((words[wordIndex] & bits) != bits) {
+            long _ = (long) WORDS.getAndBitwiseOr(words, wordIndex, bits);
+        }
+    }
+
+    static long hashKey(long key) {
+        long product = key * MULTIPLIER;
+        return (product ^ (product >>> 32)) * MULTIPLIER;
+    }
+
+    /** Maps the high bits of {@code hash} uniformly to an index below {@code length}. */
+    static int mapToIndex(long hash, int length) {
+        return (int) (((hash >>> 32) * length) >>> 32);
+    }
+
+    private static long computeBloomMask(long hash) {
+        return 1L << (hash >>> 14) | 1L << (hash >>> 20) | 1L << (hash >>> 26);
+    }
+}

@@ -1,0 +1,157 @@
+package io.livemirror.execution.operator.join;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.core.vector.ColumnVector;
+import java.util.function.IntFunction;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.core.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.StreamingSink;
+import io.livemirror.core.vector.Vectors;
+/** Joins one thread's left rows with a {@link JoinTable}. */
+final class ProbeSink extends StreamingSink {
+    private final JoinDefinition definition;
+    private final JoinTable table;
+    private final MatchFinder finder;
+    private final OperatorContext context;
+    // Shared by all threads, which only ever set flags.
+    private final boolean @Nullable [] buildMatches;
+    private final boolean tracksProbeMatches;
+    private boolean[] probeMatches = new boolean[0];
+
+    ProbeSink(
+            JoinDefinition definition,
+            JoinTable table,
+            boolean @Nullable [] buildMatches,
+            OperatorContext context,
+            BatchSink output) {
+        super(output);
+        this.definition = definition;
+        this.table = table;
+        this.buildMatches = buildMatches;
+        this.context = context;
+        finder = new MatchFinder(definition, table, context.getEvaluationContext());
+        tracksProbeMatches = !definition.dropsUnmatchedLeft() || definition.type == JoinType.SEMI;
+    }
+
+    @Override
+    public void accept(Batch batch) {
+        finder.startBatch(batch);
+        if (tracksProbeMatches) {
+            probeMatches = new boolean[batch.rowCount()];
+        }
+        JoinType type = definition.type;
+        if (type.hasRightColumns()) {
+            joinPairs(batch);
+        } else {
+            flagMatchedRows(probeMatches);
+        }
+        switch (type) {
+            case LEFT, FULL, SINGLE, ANTI -> outputProbeRows(batch, probeMatches, false);
+            case SEMI -> outputProbeRows(batch, probeMatches, true);
+            case NULL_AWARE_ANTI -> outputProbeRows(batch, flagMatchedOrUnknownRows(), false);
+            case MARK -> outputMarkedRows(batch);
+            case INNER, RIGHT, RIGHT_SEMI, RIGHT_ANTI -> {}
+        }
+    }
+
+    private void joinPairs(Batch batch) {
+        boolean outputsPairs = definition.type.hasLeftColumns();
+        if (!outputsPairs) {
+            finder.dropFlaggedChains(Objects.requireNonNull(buildMatches));
+        }
+        while (finder.hasChains()) {
+            int pairCount = finder.findNextPairs(false);
+            flagPairs(pairCount);
+            if (outputsPairs && pairCount > 0) {
+                outputPairs(batch, pairCount);
+            }
+            context.yieldToScheduler();
+        }
+    }
+
+    private void flagPairs(int pairCount) {
+        for (int pair = 0; tracksProbeMatches && pair < pairCount; pair++) {
+            int probeRow = finder.probeRows[pair];
+            if (definition.type == JoinType.SINGLE && probeMatches[probeRow]) {
+                throw HashJoin.createCardinalityError();
+            }
+            probeMatches[probeRow] = true;
+        }
+        for (int pair = 0; buildMatches != null && pair < pairCount; pair++) {
+            // Reading first keeps the cache line shared among threads.
+            if (!buildMatches[finder.buildRows[pair]]) {
+                buildMatches[finder.buildRows[pair]] = true;
+            }
+        }
+    }
+
+    private void flagMatchedRows(boolean[] flags) {
+        while (finder.hasChains()) {
+            int pairCount = finder.findNextPairs(true);
+            for (int pair = 0; pair < pairCount; pair++) {
+                flags[finder.probeRows[pair]] = true;
+            }
+            finder.dropProbeRows(flags);
+            context.yieldToScheduler();
+        }
+    }
+
+    private boolean[] flagMatchedOrUnknownRows() {
+        boolean[] flags = probeMatches.clone();
+        if (definition.hasNullAwareKeys()) {
+            finder.startUnknownSearch(probeMatches, true);
+            flagMatchedRows(flags);
+            finder.startUnknownSearch(probeMatches, false);
+            flagMatchedRows(flags);
+        }
+        return flags;
+    }
+
+    private void outputPairs(Batch batch, int pairCount) {
+        // Without duplicates the probe rows ascend, so a pair for each of them is the batch itself.
+        boolean isWholeBatch = pairCount == batch.rowCount() && !table.index.hasDuplicates();
+        outputColumns(
+                pairCount,
+                column -> isWholeBatch ? batch.columns()[column] : batch.columns()[column].select(finder.probeRows, pairCount),
+                column -> table.selectColumn(column, finder.buildRows, pairCount));
+    }
+
+    private void outputProbeRows(Batch batch, boolean[] flags, boolean expectedFlag) {
+        int[] rows = finder.probeRows;
+        int count = selectFlaggedRows(flags, expectedFlag, 0, batch.rowCount(), rows);
+        outputColumns(
+                count,
+                column -> count == batch.rowCount() ? batch.columns()[column] : batch.columns()[column].select(rows, count),
+                column -> Vectors.createNulls(definition.rightTypes.get(column), count));
+    }
+
+    private void outputMarkedRows(Batch batch) {
+        boolean[] nulls = flagMatchedOrUnknownRows();
+        long[] marks = new long[batch.rowCount()];
+        for (int row = 0; row < marks.length; row++) {
+            marks[row] = probeMatches[row] ? 1 : 0;
+            nulls[row] &= !probeMatches[row];
+        }
+        outputColumns(marks.length, column -> batch.columns()[column], _ -> new LongVector(marks, nulls));
+    }
+
+    private void outputColumns(int rowCount, IntFunction<ColumnVector> leftColumns, IntFunction<ColumnVector> rightColumns) {
+        if (rowCount > 0) {
+            output.accept(definition.assembleOutput(rowCount, leftColumns, rightColumns));
+        }
+    }
+
+    /** Writes the rows from {@code start} to before {@code end} that have {@code expectedFlag}, and returns their count. */
+    static int selectFlaggedRows(boolean[] flags, boolean expectedFlag, int start, int end, int[] rows) {
+        int count = 0;
+        for (int row = start; row < end; row++) {
+            rows[count] = row;
+            count += flags[row] == expectedFlag ? 1 : 0;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,31 @@
+package io.livemirror.execution.operator.join;
+
+import io.livemirror.execution.operator.OperatorContext;
+/** Splits a loop over the rows of a join's build side among threads. */
+final class RowRanges {
+    private static final int RANGE_ROW_COUNT = 1 << 16;
+
+    private RowRanges() {}
+
+    /** The body of a loop over the rows from {@code start} to before {@code end}. */
+    @FunctionalInterface
+    interface RangeAction {
+        void processRange(int start, int end);
+    }
+
+    /** Returns whether several threads may share a loop over {@code rowCount} rows. */
+    static boolean isSplit(int rowCount) {
+        return rowCount > RANGE_ROW_COUNT;
+    }
+
+    static void forEachRange(int rowCount, OperatorContext context, RangeAction action) {
+        if (!isSplit(rowCount)) {
+            action.processRange(0, rowCount);
+            return;
+        }
+        context.runInParallel(Math.ceilDiv(rowCount, RANGE_ROW_COUNT), rangeIndex -> {
+            int start = rangeIndex * RANGE_ROW_COUNT;
+            action.processRange(start, start + Math.min(RANGE_ROW_COUNT, rowCount - start));
+        });
+    }
+}

@@ -1,0 +1,88 @@
+package io.livemirror.execution.operator.join;
+
+import java.util.ArrayList;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.execution.operator.BatchSink;
+import java.util.Collections;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.core.vector.KeyHashes;
+import java.util.List;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.memory.SpillFile;
+/** One input of a join, split by key hash into partitions of a spill file. Thread-safe. */
+final class SpilledPartitions implements AutoCloseable {
+    static final int PARTITION_BITS = 5;
+    static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+
+    private static final int BUFFERED_ROW_COUNT = 8192;
+
+    private final List<DataType> types;
+    private final KeyColumns keyColumns;
+    private final int depth;
+    private final OperatorContext context;
+    private final SpillFile file;
+    private final List<List<Integer>> batchIndexes = new ArrayList<>();
+
+    /** Each {@code depth} of recursive partitioning uses other bits of the hash. */
+    SpilledPartitions(List<DataType> types, KeyColumns keyColumns, int depth, OperatorContext context) {
+        this.types = types;
+        this.keyColumns = keyColumns;
+        this.depth = depth;
+        this.context = context;
+        file = context.createSpillFile();
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            batchIndexes.add(Collections.synchronizedList(new ArrayList<>()));
+        }
+    }
+
+    BatchSink createSink() {
+        BatchBuilder buffer = new BatchBuilder(types);
+        return new BatchSink() {
+            @Override
+            public void accept(Batch batch) {
+                buffer.appendAll(batch);
+                if (buffer.getRowCount() >= BUFFERED_ROW_COUNT) {
+                    finish();
+                }
+            }
+
+            @Override
+            public void finish() {
+                writeRows(buffer.build());
+                buffer.clear();
+            }
+        };
+    }
+
+    RowProducer getPartition(int partition) {
+        List<Integer> indexes = batchIndexes.get(partition);
+        return (_, sinkFactory) -> context.runPipeline(
+                MorselSource.ofReader(indexes.size(), (index, sink) -> sink.accept(file.readBatch(indexes.get(index)))),
+                sinkFactory);
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private void writeRows(Batch batch) {
+        long[] hashes = new long[batch.rowCount()];
+        KeyHashes.hashRows(keyColumns.computeKeys(batch), batch.rowCount(), hashes);
+        int[] rows = new int[batch.rowCount()];
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            int count = 0;
+            for (int row = 0; row < hashes.length; row++) {
+                rows[count] = row;
+                count += ((hashes[row] >>> (depth * PARTITION_BITS)) & (PARTITION_COUNT - 1)) == partition ? 1 : 0;
+            }
+            if (count > 0) {
+                batchIndexes.get(partition).add(file.appendBatch(batch.select(rows, count)));
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.livemirror.execution.operator.sort;
+
+import java.util.Arrays;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.core.vector.Vectors;
+/**
+ * A stable in-memory sort. It radix-sorts a 64-bit prefix of the first key, then each run of equal prefixes by the next
+ * prefix or key, so that most rows never reach the comparator.
+ */
+final class RowSorter {
+    /** The bytes per row that a sort needs beside the rows. */
+    static final int WORKING_BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
+
+    private static final int MAX_INSERTION_SORT_ROWS = 24;
+    private static final int PREFIX_BYTES = 7;
+    private static final int MAX_PREFIX_OFFSET = 10 * PREFIX_BYTES;
+    private static final int MIN_YIELDING_ROWS = 4096;
+
+    private final SortOrder order;
+    private final ColumnVector[] keys;
+    private final OperatorContext context;
+    private final int[] rows;
+    private final int[] rowBuffer;
+    private final long[] prefixes;
+    private final long[] prefixBuffer;
+
+    private RowSorter(SortOrder order, Batch extended, OperatorContext context) {
+        this.order = order;
+        this.context = context;
+        keys = order.getKeyVectors(extended);
+        rows = Vectors.createRange(0, extended.rowCount());
+        rowBuffer = new int[rows.length];
+        prefixes = new long[rows.length];
+        prefixBuffer = new long[rows.length];
+    }
+
+    /** Returns the row indexes of a batch from a {@link BatchBuilder} in sorted order. */
+    static int[] sortRows(SortOrder order, Batch extended, OperatorContext context) {
+        RowSorter sorter = new RowSorter(order, extended, context);
+        sorter.sortRange(0, extended.rowCount(), 0, 0);
+        return sorter.rows;
+    }
+
+    /** Sorts rows that are equal in the earlier keys and in the first {@code byteOffset} bytes of this one. */
+    private void sortRange(int start, int end, int keyIndex, int byteOffset) {
+        if (end - start < 2 || keyIndex == keys.length) {
+            return;
+        }
+        if (end - start <= MAX_INSERTION_SORT_ROWS) {
+            sortByInsertion(start, end, keyIndex);
+            return;
+        }
+        if (byteOffset > MAX_PREFIX_OFFSET) {
+            sortByComparator(start, end, keyIndex);
+            return;
+        }
+        context.yieldToScheduler();
+        boolean[] nulls = keys[keyIndex].nulls();
+        if (nulls == null || byteOffset > 0) {
+            sortValues(start, end, keyIndex, byteOffset);
+        } else if (order.getKeys().get(keyIndex).isNullsFirst()) {
+            int boundary = partitionRows(start, end, nulls, true);
+            sortRange(start, boundary, keyIndex + 1, 0);
+            sortValues(boundary, end, keyIndex, 0);
+        } else {
+            int boundary = partitionRows(start, end, nulls, false);
+            sortValues(start, boundary, keyIndex, 0);
+            sortRange(boundary, end, keyIndex + 1, 0);
+        }
+    }
+
+    private void sortValues(int start, int end, int keyIndex, int byteOffset) {
+        long inversion = order.getKeys().get(keyIndex).isDescending() ? -1 : 0;
+        ColumnVector key = keys[keyIndex];
+        for (int index = start; index < end; index++) {
+            prefixes[index] = inversion
+                    ^ (key instanceof LongVector longs
+                            ? longs.values()[rows[index]] ^ Long.MIN_VALUE
+                            : readPrefix((BytesVector) key, rows[index], byteOffset));
+        }
+        sortPrefixes(start, end);
+        for (int runStart = start, runEnd; runStart < end; runStart = runEnd) {
+            long prefix = prefixes[runStart];
+            runEnd = runStart + 1;
+            while (runEnd < end && prefixes[runEnd] == prefix) {
+                runEnd++;
+            }
+            if (key instanceof BytesVector && ((prefix ^ inversion) & 0xFF) > PREFIX_BYTES) {
+                sortRange(runStart, runEnd, keyIndex, byteOffset + PREFIX_BYTES);
+            } else {
+                sortRange(runStart, runEnd, keyIndex + 1, 0);
+            }
+        }
+    }
+
+    /** Returns 7 zero-padded bytes and then the remaining length, capped at 8, which orders a string after its prefixes. */
+    private static long readPrefix(BytesVector key, int row, int byteOffset) {
+        int position = key.starts()[row] + byteOffset;
+        int remainingLength = key.lengths()[row] - byteOffset;
+        long prefix = Math.min(remainingLength, PREFIX_BYTES + 1);
+        for (int index = 0; index < Math.min(remainingLength, PREFIX_BYTES); index++) {
+            prefix |= (key.data()[position + index] & 0xFFL) << (56 - 8 * index);
+        }
+        return prefix;
+    }
+
+    /** Sorts by unsigned prefix, least significant digit first, and skips the bits in which all prefixes agree. */
+    private void sortPrefixes(int start, int end) {
+        long differingBits = 0;
+        for (int index = start; index < end; index++) {
+            differingBits |= prefixes[index] ^ prefixes[start];
+        }
+        int digitBits = end - start < MIN_YIELDING_ROWS ? 8 : 11;
+        int digitMask = (1 << digitBits) - 1;
+        int[] offsets = new int[digitMask + 1];
+        while (differingBits != 0) {
+            int shift = Long.numberOfTrailingZeros(differingBits);
+            differingBits &= ~((long) digitMask << shift);
+            Arrays.fill(offsets, 0);
+            for (int index = start; index < end; index++) {
+                offsets[(int) (prefixes[index] >>> shift) & digitMask]++;
+            }
+            for (int digit = 0, offset = start; digit <= digitMask; digit++) {
+                int count = offsets[digit];
+                offsets[digit] = offset;
+                offset += count;
+            }
+            for (int index = start; index < end; index++) {
+                int target = offsets[(int) (prefixes[index] >>> shift) & digitMask]++;
+                prefixBuffer[target] = prefixes[index];
+                rowBuffer[target] = rows[index];
+            }
+            System.arraycopy(prefixBuffer, start, prefixes, start, end - start);
+            System.arraycopy(rowBuffer, start, rows, start, end - start);
+            if (end - start >= MIN_YIELDING_ROWS) {
+                context.yieldToScheduler();
+            }
+        }
+    }
+
+    /** Moves the rows whose flag equals {@code leadingFlag} to the front, and returns the index after them. */
+    private int partitionRows(int start, int end, boolean[] flags, boolean leadingFlag) {
+        int boundary = start;
+        int trailingCount = 0;
+        for (int index = start; index < end; index++) {
+            int row = rows[index];
+            if (flags[row] == leadingFlag) {
+                rows[boundary++] = row;
+            } else {
+                rowBuffer[trailingCount++] = row;
+            }
+        }
+        System.arraycopy(rowBuffer, 0, rows, boundary, trailingCount);
+        return boundary;
+    }
+
+    private void sortByInsertion(int start, int end, int keyIndex) {
+        for (int index = start + 1; index < end; index++) {
+            int row = rows[index];
+            int target = index;
+            while (target > start && order.compareRows(keys, rows[target - 1], keys, row, keyIndex) > 0) {
+                rows[target] = rows[target - 1];
+                target--;
+            }
+            rows[target] = row;
+        }
+    }
+
+    private void sortByComparator(int start, int end, int keyIndex) {
+        int[] sorted = Arrays.stream(rows, start, end)
+                .boxed()
+                .sorted((left, right) -> order.compareRows(keys, left, keys, right, keyIndex))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        System.arraycopy(sorted, 0, rows, start, sorted.length);
+    }
+}

@@ -1,0 +1,91 @@
+package io.livemirror.execution.operator.sort;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.core.vector.ColumnVector;
+import java.util.List;
+import io.livemirror.execution.operator.OperatorContext;
+/** Merges sorted runs with a binary heap of cursors. */
+final class RunMerger {
+    private final SortOrder order;
+    private final Cursor[] heap;
+    private int heapSize;
+
+    private final class Cursor {
+        final SortedRun run;
+        int nextBatchIndex;
+        Batch batch;
+        ColumnVector[] keys;
+        int row;
+
+        Cursor(SortedRun run) {
+            this.run = run;
+            batch = run.batchReader().apply(nextBatchIndex++);
+            keys = order.getKeyVectors(batch);
+        }
+
+        boolean advanceRow() {
+            if (++row < batch.rowCount()) {
+                return true;
+            }
+            if (nextBatchIndex == run.batchCount()) {
+                return false;
+            }
+            batch = run.batchReader().apply(nextBatchIndex++);
+            keys = order.getKeyVectors(batch);
+            row = 0;
+            return true;
+        }
+
+        boolean isBefore(Cursor other) {
+            return order.compareRows(keys, row, other.keys, other.row, 0) < 0;
+        }
+    }
+
+    /** No run may be empty. */
+    RunMerger(SortOrder order, List<SortedRun> runs) {
+        this.order = order;
+        heap = runs.stream().map(Cursor::new).toArray(Cursor[]::new);
+        heapSize = heap.length;
+        for (int index = heapSize / 2 - 1; index >= 0; index--) {
+            siftDown(index);
+        }
+    }
+
+    void mergeRows(long rowLimit, BatchSink sink, OperatorContext context) {
+        BatchBuilder builder = new BatchBuilder(order.getExtendedTypes());
+        for (long remainingCount = rowLimit; remainingCount > 0 && heapSize > 0; remainingCount--) {
+            Cursor first = heap[0];
+            builder.appendRow(first.batch, first.row);
+            if (!first.advanceRow()) {
+                heap[0] = heap[--heapSize];
+            }
+            siftDown(0);
+            if (builder.getRowCount() == SortedRun.BATCH_ROW_COUNT) {
+                sink.accept(builder.build());
+                builder.clear();
+                context.yieldToScheduler();
+            }
+        }
+        if (builder.getRowCount() > 0) {
+            sink.accept(builder.build());
+        }
+    }
+
+    private void siftDown(int startIndex) {
+        Cursor cursor = heap[startIndex];
+        int index = startIndex;
+        for (int child = 2 * index + 1; child < heapSize; child = 2 * index + 1) {
+            if (child + 1 < heapSize && heap[child + 1].isBefore(heap[child])) {
+                child++;
+            }
+            if (!heap[child].isBefore(cursor)) {
+                break;
+            }
+            heap[index] = heap[child];
+            index = child;
+        }
+        heap[index] = cursor;
+    }
+}

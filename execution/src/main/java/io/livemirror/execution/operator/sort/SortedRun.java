@@ -1,0 +1,39 @@
+package io.livemirror.execution.operator.sort;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.operator.BatchSink;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.List;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.memory.SpillFile;
+/** A sequence of extended batches in sorted order. */
+record SortedRun(int batchCount, IntFunction<Batch> batchReader) {
+    /** A merge holds one batch of each run, so they are smaller than usual. */
+    static final int BATCH_ROW_COUNT = 512;
+
+    /** Returns the run of the first {@code rowCount} of {@code sortedRows}. */
+    static SortedRun ofRows(Batch rows, int[] sortedRows, int rowCount) {
+        return new SortedRun(Math.ceilDiv(rowCount, BATCH_ROW_COUNT), batchIndex -> {
+            int start = batchIndex * BATCH_ROW_COUNT;
+            int end = Math.min(start + BATCH_ROW_COUNT, rowCount);
+            return rows.select(Arrays.copyOfRange(sortedRows, start, end), end - start);
+        });
+    }
+
+    /** Writes the batches that {@code producer} outputs to {@code file}, and returns them as a run. */
+    static SortedRun writeRun(SpillFile file, Consumer<BatchSink> producer) {
+        List<Integer> fileIndexes = new ArrayList<>();
+        producer.accept(batch -> fileIndexes.add(file.appendBatch(batch)));
+        return new SortedRun(fileIndexes.size(), batchIndex -> file.readBatch(fileIndexes.get(batchIndex)));
+    }
+
+    void readBatches(BatchSink sink, OperatorContext context) {
+        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+            sink.accept(batchReader.apply(batchIndex));
+            context.yieldToScheduler();
+        }
+    }
+}
