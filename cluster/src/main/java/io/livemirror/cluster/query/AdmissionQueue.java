@@ -1,8 +1,9 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import io.livemirror.execution.scheduler.QueryTask;
+
 /** Limits how many queries of one class a gateway runs at a time. The others wait in arrival order. Thread-safe. */
 final class AdmissionQueue {
     private final Deque<Permit> waitingPermits = new ArrayDeque<>();

@@ -1,9 +1,10 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The sources that one node runs a fragment over, and the snapshot that it reads. */
 record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> sources) {
     /** A source whose first {@code deliveredRowCount} output rows another replica has already delivered. */
@@ -28,10 +29,16 @@ record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> so
         for (Source source : sources) {
             maxLength += 2 * Integer.BYTES + Long.BYTES + 3 * source.name.length();
         }
-        ByteBuffer buffer = ByteBuffer.allocate(maxLength).putLong(snapshotId).putLong(timestampMicros).putInt(sources.size());
+        ByteBuffer buffer = ByteBuffer.allocate(maxLength)
+                .putLong(snapshotId)
+                .putLong(timestampMicros)
+                .putInt(sources.size());
         for (Source source : sources) {
             byte[] name = source.name.getBytes(StandardCharsets.UTF_8);
-            buffer.putInt(source.id).putLong(source.deliveredRowCount).putInt(name.length).put(name);
+            buffer.putInt(source.id)
+                    .putLong(source.deliveredRowCount)
+                    .putInt(name.length)
+                    .put(name);
         }
         return buffer.flip();
     }

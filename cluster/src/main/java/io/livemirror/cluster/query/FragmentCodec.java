@@ -1,27 +1,5 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayList;
-import io.livemirror.core.vector.BatchCodec;
-import java.nio.ByteBuffer;
-import io.livemirror.execution.operator.ColumnFilter;
-import java.util.concurrent.ConcurrentHashMap;
-import io.livemirror.execution.plan.PlanNode.CteScan;
-import io.livemirror.core.type.DataType;
-import io.livemirror.execution.executor.Fragment;
-import java.util.HashMap;
-import java.io.IOException;
-import io.livemirror.execution.operator.join.KeySet;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import java.util.Map;
-import java.util.Objects;
-import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.executor.QueryRuntime;
-import io.livemirror.execution.operator.RowBuffer;
-import io.livemirror.core.error.SqlState;
-import java.io.UncheckedIOException;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -30,6 +8,28 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.BatchCodec;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.join.KeySet;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.CteScan;
+import io.livemirror.execution.plan.PlanNodes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The form in which a fragment is sent: a version byte, then length-prefixed parts. They are a {@link Header} in Smile,
@@ -42,8 +42,12 @@ final class FragmentCodec {
     private static final int MAX_CACHED_HEADERS = 256;
     private static final int MAX_CACHED_HEADER_BYTES = 16 << 10;
     private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
-                    .streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_NESTING_DEPTH)
+                            .build())
+                    .streamWriteConstraints(StreamWriteConstraints.builder()
+                            .maxNestingDepth(MAX_NESTING_DEPTH)
+                            .build())
                     .build())
             .visibility(PropertyAccessor.ALL, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
@@ -69,11 +73,14 @@ final class FragmentCodec {
     static ByteBuffer encodeRequest(Fragment fragment, QueryRuntime runtime) {
         List<BroadcastHeader> broadcasts = new ArrayList<>();
         List<byte[]> parts = new ArrayList<>();
-        long broadcastBytes = fragment.broadcasts().values().stream().mapToLong(RowBuffer::getByteCount).sum();
+        long broadcastBytes = fragment.broadcasts().values().stream()
+                .mapToLong(RowBuffer::getByteCount)
+                .sum();
         if (broadcastBytes > MAX_REQUEST_BYTES) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the broadcast inputs of a join have %d bytes, and the limit is %d".formatted(broadcastBytes, MAX_REQUEST_BYTES));
+                    "the broadcast inputs of a join have %d bytes, and the limit is %d"
+                            .formatted(broadcastBytes, MAX_REQUEST_BYTES));
         }
         fragment.broadcasts().forEach((cteId, rows) -> {
             broadcasts.add(new BroadcastHeader(cteId, rows.getBatchCount()));
@@ -81,7 +88,8 @@ final class FragmentCodec {
                 parts.add(BatchCodec.encodeBatch(rows.readBatch(batchIndex), 0));
             }
         });
-        fragment.filters().forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
+        fragment.filters()
+                .forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
         parts.addFirst(encodeValue(new Header(
                 fragment.plan(),
                 broadcasts,
@@ -90,7 +98,11 @@ final class FragmentCodec {
                 runtime.memory().getLimitBytes(),
                 runtime.isAggregateCacheEnabled(),
                 runtime.counters() != null)));
-        ByteBuffer request = ByteBuffer.allocate(1 + parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum()).put(FORMAT_VERSION);
+        ByteBuffer request = ByteBuffer.allocate(1
+                        + parts.stream()
+                                .mapToInt(part -> Integer.BYTES + part.length)
+                                .sum())
+                .put(FORMAT_VERSION);
         parts.forEach(part -> request.putInt(part.length).put(part));
         return request.flip();
     }

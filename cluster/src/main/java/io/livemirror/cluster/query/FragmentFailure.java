@@ -1,12 +1,13 @@
 package io.livemirror.cluster.query;
 
-import java.nio.ByteBuffer;
-import io.livemirror.protocol.transport.Channel;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.core.error.SqlState;
-import java.nio.charset.StandardCharsets;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
 /** Why a fragment did not finish on one node, and whether another node can do better. */
 final class FragmentFailure extends RuntimeException {
     static final int ALL_SOURCES = -1;
@@ -36,7 +37,8 @@ final class FragmentFailure extends RuntimeException {
         return new FragmentFailure(
                 Kind.UNAVAILABLE,
                 ALL_SOURCES,
-                new LivemirrorException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "node %d %s".formatted(nodeId, reason)));
+                new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "node %d %s".formatted(nodeId, reason)));
     }
 
     static FragmentFailure fromThrowable(Throwable cause) {
@@ -56,13 +58,20 @@ final class FragmentFailure extends RuntimeException {
         int sourceId = message.getInt();
         String text = StandardCharsets.UTF_8.decode(message).toString();
         int separator = text.indexOf(' ');
-        return new FragmentFailure(kind, sourceId, new LivemirrorException(SqlState.fromCode(text.substring(0, separator)), text.substring(separator + 1)));
+        return new FragmentFailure(
+                kind,
+                sourceId,
+                new LivemirrorException(
+                        SqlState.fromCode(text.substring(0, separator)), text.substring(separator + 1)));
     }
 
     void sendTo(Transport transport, int gatewayNodeId, long fragmentId) {
         byte[] text = (error.getSqlState().getCode() + " " + error.getMessage()).getBytes(StandardCharsets.UTF_8);
         ByteBuffer message = MessageType.FAILURE.createMessage(fragmentId, 1 + Integer.BYTES + text.length);
-        transport.send(gatewayNodeId, Channel.QUERY, message.put((byte) kind.ordinal()).putInt(sourceId).put(text).flip());
+        transport.send(
+                gatewayNodeId,
+                Channel.QUERY,
+                message.put((byte) kind.ordinal()).putInt(sourceId).put(text).flip());
     }
 
     Kind getKind() {

@@ -1,24 +1,26 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.core.vector.Batch;
-import io.livemirror.execution.operator.BatchSink;
-import io.livemirror.core.type.DataType;
-import io.livemirror.execution.executor.Fragment;
-import java.util.List;
 import io.livemirror.core.error.LivemirrorException;
-import java.util.Map;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.OrderedOutput;
-import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.executor.PlanCounters;
 import io.livemirror.execution.executor.PlanExecutor;
-import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.executor.QueryRuntime;
-import io.livemirror.core.error.SqlState;
-import java.util.function.Supplier;
+import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.plan.PlanNode.TableScan;
-import io.livemirror.core.schema.TableSchema;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.PinnedSource;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
 /** Runs a fragment over this node's pinned sources, for a remote gateway or for the local one. */
-record FragmentRunner(Fragment fragment, FragmentAssignment assignment, List<PinnedSource> sources, QueryRuntime runtime) {
+record FragmentRunner(
+        Fragment fragment, FragmentAssignment assignment, List<PinnedSource> sources, QueryRuntime runtime) {
     /** Receives one source's batches in order. One thread at a time calls it. */
     @FunctionalInterface
     interface OrderedConsumer {
@@ -37,7 +39,10 @@ record FragmentRunner(Fragment fragment, FragmentAssignment assignment, List<Pin
         for (int index = 0; index < sources.size(); index++) {
             PinnedSource source = sources.get(index);
             OrderedOutput output = new OrderedOutput(
-                    types, assignment.sources().get(index).deliveredRowCount(), runtime.task(), batch -> consumer.acceptBatch(source.id(), batch));
+                    types,
+                    assignment.sources().get(index).deliveredRowCount(),
+                    runtime.task(),
+                    batch -> consumer.acceptBatch(source.id(), batch));
             PlanExecutor.executeFragment(fragment, List.of(source), runtime, output::createSink);
         }
     }
@@ -64,7 +69,8 @@ record FragmentRunner(Fragment fragment, FragmentAssignment assignment, List<Pin
                 "table \"%s\" is missing data from source \"%s\": a partial update found no row; truncate or reload the table in that source";
         };
         if (problem != null) {
-            throw new LivemirrorException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, problem.formatted(table.formatName(), source.name()));
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, problem.formatted(table.formatName(), source.name()));
         }
     }
 }

@@ -1,20 +1,21 @@
 package io.livemirror.cluster.query;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.ByteBuffer;
-import java.util.concurrent.ConcurrentHashMap;
-import io.livemirror.execution.expression.EvaluationContext;
-import io.livemirror.execution.executor.Fragment;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.executor.NodeContext;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.livemirror.execution.executor.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.executor.QueryRuntime;
-import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.core.error.SqlState;
-import java.time.ZoneId;
+
 /** Runs the fragments that other nodes' gateways send to this one. Its handlers run on network threads. */
 final class FragmentWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentWorker.class);
@@ -34,7 +35,8 @@ final class FragmentWorker {
         boolean hasFreshnessLimit = message.get() != 0;
         int requestLength = message.getInt();
         FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
-        WorkerFragment fragment = new WorkerFragment(key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength);
+        WorkerFragment fragment =
+                new WorkerFragment(key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength);
         fragments.put(key, fragment);
         fragment.addChunk(0, message);
     }
@@ -45,7 +47,8 @@ final class FragmentWorker {
         if (fragment == null) {
             if (type == MessageType.POLL) {
                 // If the fragment has finished, its last result arrives first and the gateway ignores this.
-                FragmentFailure.createUnavailable(node.getId(), "has lost a fragment").sendTo(node.transport(), gatewayNodeId, fragmentId);
+                FragmentFailure.createUnavailable(node.getId(), "has lost a fragment")
+                        .sendTo(node.transport(), gatewayNodeId, fragmentId);
             }
             return;
         }
@@ -121,11 +124,13 @@ final class FragmentWorker {
         synchronized void cancel(String reason) {
             incompleteRequest = null;
             fragments.remove(key);
-            task.cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "node %d stopped a fragment because %s".formatted(node.getId(), reason)));
+            task.cancel(new LivemirrorException(
+                    SqlState.ADMIN_SHUTDOWN, "node %d stopped a fragment because %s".formatted(node.getId(), reason)));
         }
 
         private void requestChunk(ByteBuffer request) {
-            MessageType.CHUNK_REQUEST.sendValues(node.transport(), key.gatewayNodeId, key.fragmentId, request.position());
+            MessageType.CHUNK_REQUEST.sendValues(
+                    node.transport(), key.gatewayNodeId, key.fragmentId, request.position());
         }
 
         private void runFragment(ByteBuffer request, PinRegistry.PinnedSources pins) {

@@ -1,31 +1,32 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.execution.plan.PlanNode.Apply;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
-import io.livemirror.execution.operator.BatchSink;
-import io.livemirror.core.type.DataType;
-import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.GatewayServices;
-import io.livemirror.execution.plan.PlanNode.Gather;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.executor.PlanExecutor;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.plan.PlanNode.Apply;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
-import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.core.error.SqlState;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One query on its gateway: chooses the snapshot, waits for admission, runs the plan and fills the result. */
 final class GatewayQuery {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayQuery.class);
@@ -42,7 +43,8 @@ final class GatewayQuery {
     private boolean hasLoop;
 
     /** The gateway's components. */
-    record Services(QueryNode node, RemoteFragments remoteFragments, SnapshotChooser chooser, SnapshotRegistry snapshots) {}
+    record Services(
+            QueryNode node, RemoteFragments remoteFragments, SnapshotChooser chooser, SnapshotRegistry snapshots) {}
 
     GatewayQuery(Services services, AdmissionQueue admission, QueryRequest request) {
         this.services = services;
@@ -79,7 +81,8 @@ final class GatewayQuery {
             gatherCount += node instanceof Gather ? 1 : 0;
             hasLoop |= node instanceof Apply || node instanceof RecursiveUnion;
         });
-        if (gatherCount == 0 && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
+        if (gatherCount == 0
+                && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
             return executePlan(null);
         }
         SnapshotRegistry.Transaction transaction = (SnapshotRegistry.Transaction) request.transactionSnapshot();
@@ -114,7 +117,9 @@ final class GatewayQuery {
                 }
                 return executePlan(snapshot);
             } catch (LivemirrorException e) {
-                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE || result.hasOutput() || attempt == MAX_SNAPSHOT_ATTEMPTS) {
+                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
+                        || result.hasOutput()
+                        || attempt == MAX_SNAPSHOT_ATTEMPTS) {
                     throw e;
                 }
             } finally {
@@ -145,7 +150,8 @@ final class GatewayQuery {
         QueryRuntime runtime = node.createRuntime(
                 task,
                 request.memoryLimitBytes(),
-                new SnapshotEvaluationContext(request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros()),
+                new SnapshotEvaluationContext(
+                        request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros()),
                 request.isAggregateCacheEnabled(),
                 request.isAnalyzed());
         GatherExecution.Query query = null;
@@ -155,7 +161,8 @@ final class GatewayQuery {
             query = new GatherExecution.Query(node, services.remoteFragments, snapshot, replicas, runtime);
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());
-        PlanExecutor.executePlan(request.plan(), runtime, new ClusterServices(request, query), () -> batch -> outputBatch(types, batch));
+        PlanExecutor.executePlan(
+                request.plan(), runtime, new ClusterServices(request, query), () -> batch -> outputBatch(types, batch));
         return runtime.counters();
     }
 
@@ -177,14 +184,16 @@ final class GatewayQuery {
         return expression instanceof Expression.Call call && call.name().equals("snapshot_timestamp");
     }
 
-    private record ClusterServices(QueryRequest request, GatherExecution.@Nullable Query query) implements GatewayServices {
+    private record ClusterServices(QueryRequest request, GatherExecution.@Nullable Query query)
+            implements GatewayServices {
         @Override
         public List<Batch> readVirtualTable(String qualifiedName) {
             return request.virtualTables().apply(qualifiedName);
         }
 
         @Override
-        public void runFragment(Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
+        public void runFragment(
+                Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
             new GatherExecution(Objects.requireNonNull(query), gather, fragment, context, sinkFactory).produceRows();
         }
     }

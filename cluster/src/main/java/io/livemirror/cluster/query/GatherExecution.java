@@ -1,29 +1,30 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
-import io.livemirror.execution.operator.BatchSink;
-import java.nio.ByteBuffer;
-import java.util.Deque;
 import io.livemirror.execution.executor.Fragment;
-import io.livemirror.execution.plan.PlanNode.Gather;
-import java.util.HashMap;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import java.util.Map;
-import io.livemirror.execution.operator.MorselSource;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.executor.PlanCounters;
-import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.SinkPool;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNodes;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs one {@link Gather} over the cluster, and delivers each row exactly once although nodes fail.
  *
@@ -54,7 +55,12 @@ final class GatherExecution {
     private @Nullable ByteBuffer encodedRequest;
 
     /** What a {@link GatherExecution} takes from its query. */
-    record Query(QueryNode node, RemoteFragments remoteFragments, QuerySnapshot snapshot, ReplicaChooser replicas, QueryRuntime runtime) {}
+    record Query(
+            QueryNode node,
+            RemoteFragments remoteFragments,
+            QuerySnapshot snapshot,
+            ReplicaChooser replicas,
+            QueryRuntime runtime) {}
 
     private record LocalPart(FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
 
@@ -63,7 +69,7 @@ final class GatherExecution {
         final RemoteFragment remote;
         final List<SourceDefinition> sources;
         final RowBuffer heldRows;
-boolean canRestart = true;
+        boolean canRestart = true;
 
         Attempt(RemoteFragment remote, List<SourceDefinition> sources, RowBuffer heldRows) {
             this.remote = remote;
@@ -72,7 +78,8 @@ boolean canRestart = true;
         }
     }
 
-    GatherExecution(Query query, Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
+    GatherExecution(
+            Query query, Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
         node = query.node;
         remoteFragments = query.remoteFragments;
         snapshot = query.snapshot;
@@ -86,9 +93,14 @@ boolean canRestart = true;
 
     void produceRows() {
         List<String> names = gather.sourceNames();
-        List<SourceDefinition> sources = snapshot.getSources().stream().filter(source -> names == null || names.contains(source.name())).toList();
+        List<SourceDefinition> sources = snapshot.getSources().stream()
+                .filter(source -> names == null || names.contains(source.name()))
+                .toList();
         if (gather.requiresSingleSource() && sources.size() > 1) {
-            throw new LivemirrorException(SqlState.SERIALIZATION_FAILURE, "the plan is for one source, and the snapshot has %d; run the statement again".formatted(sources.size()));
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the plan is for one source, and the snapshot has %d; run the statement again"
+                            .formatted(sources.size()));
         }
         LocalPart firstLocalPart = null;
         try {
@@ -145,7 +157,8 @@ boolean canRestart = true;
             encodedRequest = FragmentCodec.encodeRequest(fragment, runtime);
         }
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
-        RemoteFragment remote = remoteFragments.startFragment(nodeId, createAssignment(sources), encodedRequest, runtime.task(), timeoutTicks);
+        RemoteFragment remote = remoteFragments.startFragment(
+                nodeId, createAssignment(sources), encodedRequest, runtime.task(), timeoutTicks);
         attempts.add(new Attempt(remote, sources, new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context)));
     }
 
@@ -154,12 +167,14 @@ boolean canRestart = true;
                 snapshot.getId(),
                 snapshot.getTimestampMicros(),
                 sources.stream()
-                        .map(source -> new FragmentAssignment.Source(source.id(), source.name(), deliveredRowCounts.getOrDefault(source.id(), 0L)))
+                        .map(source -> new FragmentAssignment.Source(
+                                source.id(), source.name(), deliveredRowCounts.getOrDefault(source.id(), 0L)))
                         .toList());
     }
 
     private void runLocalPart(LocalPart part) {
-        FragmentRunner runner = new FragmentRunner(fragment, part.assignment, part.pins.sources(), runtime.createFragmentRuntime());
+        FragmentRunner runner =
+                new FragmentRunner(fragment, part.assignment, part.pins.sources(), runtime.createFragmentRuntime());
         if (part.assignment.sources().stream().anyMatch(source -> source.deliveredRowCount() > 0)) {
             BatchSink sink = sinks.get();
             runner.runOrdered((_, batch) -> sink.accept(batch));
@@ -236,8 +251,6 @@ boolean canRestart = true;
         context.addCounter("Fragments restarted", 1);
         startSources(attempt.sources);
     }
-
-    
 
     private void importCounters(List<Map<String, Long>> fragmentCounters) {
         PlanCounters counters = runtime.counters();

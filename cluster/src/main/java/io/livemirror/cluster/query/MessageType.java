@@ -1,9 +1,10 @@
 package io.livemirror.cluster.query;
 
-import java.nio.ByteBuffer;
 import io.livemirror.protocol.transport.Channel;
-import java.util.List;
 import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /**
  * The messages of {@link Channel#QUERY}. Each starts with its type's code and the id of a fragment or a snapshot, which
  * the gateway chooses. Any of them may be lost; polls and lease renewals recover from that.
@@ -43,7 +44,9 @@ enum MessageType {
 
     /** Returns a buffer with the header written and room for {@code bodyLength} bytes. */
     ByteBuffer createMessage(long id, int bodyLength) {
-        return ByteBuffer.allocate(HEADER_BYTES + bodyLength).put((byte) ordinal()).putLong(id);
+        return ByteBuffer.allocate(HEADER_BYTES + bodyLength)
+                .put((byte) ordinal())
+                .putLong(id);
     }
 
     /** Sends a message whose body is {@code values}. */

@@ -1,17 +1,18 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import java.util.Map;
-import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
-import io.livemirror.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /**
  * The pins of this node's serving replicas. A fragment pins its sources while it runs. A lease, which a gateway takes
  * for a longer query and renews, keeps the snapshot readable between fragments and on the replicas that run none, so
@@ -49,7 +50,9 @@ final class PinRegistry {
 
         /** A replica that has not applied the timestamp yet is pinned by a later call. */
         synchronized void pinMissingSources() {
-            for (int index = 0; index < sourceIds.length && referenceCount > 0 && pins.size() < sourceIds.length; index++) {
+            for (int index = 0;
+                    index < sourceIds.length && referenceCount > 0 && pins.size() < sourceIds.length;
+                    index++) {
                 int sourceId = (int) sourceIds[index];
                 SourceStore store = pins.containsKey(sourceId) ? null : stores.findStore(sourceId);
                 SnapshotPin pin = store == null ? null : store.pinSnapshot(timestampMicros);
@@ -76,7 +79,8 @@ final class PinRegistry {
     }
 
     void renewLease(int gatewayNodeId, long snapshotId, long timestampMicros, long[] sourceIds) {
-        Lease lease = leases.computeIfAbsent(new LeaseKey(gatewayNodeId, snapshotId), _ -> new Lease(timestampMicros, sourceIds));
+        Lease lease = leases.computeIfAbsent(
+                new LeaseKey(gatewayNodeId, snapshotId), _ -> new Lease(timestampMicros, sourceIds));
         lease.idleTickCount.set(0);
         lease.pinMissingSources();
     }
@@ -147,7 +151,8 @@ final class PinRegistry {
             return pin;
         }
         if (store == null || store.getHorizon() <= timestampMicros) {
-            throw FragmentFailure.createUnavailable(nodeId, "does not serve source \"%s\" at the snapshot".formatted(source.name()));
+            throw FragmentFailure.createUnavailable(
+                    nodeId, "does not serve source \"%s\" at the snapshot".formatted(source.name()));
         }
         throw new FragmentFailure(
                 FragmentFailure.Kind.REPLICA_ERROR,
@@ -155,6 +160,10 @@ final class PinRegistry {
                 new LivemirrorException(
                         SqlState.SERIALIZATION_FAILURE,
                         "the snapshot at %s is no longer available for source \"%s\": its horizon on node %d is %s"
-                                .formatted(QuerySnapshot.formatTimestamp(timestampMicros), source.name(), nodeId, QuerySnapshot.formatTimestamp(store.getHorizon()))));
+                                .formatted(
+                                        QuerySnapshot.formatTimestamp(timestampMicros),
+                                        source.name(),
+                                        nodeId,
+                                        QuerySnapshot.formatTimestamp(store.getHorizon()))));
     }
 }

@@ -1,13 +1,14 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.source.ClusterWatermarks;
-import io.livemirror.execution.expression.EvaluationContext;
-import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.executor.PlanCounters;
 import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Transport;
+
 /** What the gateway's and the worker's queries on one node share. */
 record QueryNode(
         QueryServiceOptions options,
@@ -22,7 +23,11 @@ record QueryNode(
 
     /** Returns the resources of a query or a fragment. A {@code memoryLimitBytes} of 0 means the node's default. */
     QueryRuntime createRuntime(
-            QueryTask task, long memoryLimitBytes, EvaluationContext context, boolean isAggregateCacheEnabled, boolean isAnalyzed) {
+            QueryTask task,
+            long memoryLimitBytes,
+            EvaluationContext context,
+            boolean isAggregateCacheEnabled,
+            boolean isAnalyzed) {
         return new QueryRuntime(
                 task,
                 memory.createChild(memoryLimitBytes > 0 ? memoryLimitBytes : options.queryMemoryBytes()),

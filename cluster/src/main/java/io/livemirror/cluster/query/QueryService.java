@@ -1,24 +1,25 @@
 package io.livemirror.cluster.query;
 
-import java.nio.ByteBuffer;
-import io.livemirror.protocol.transport.Channel;
-import io.livemirror.core.time.Clock;
 import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.time.Clock;
+import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.scheduler.QueryScheduler;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.livemirror.execution.memory.MemoryPool;
-import io.livemirror.protocol.transport.MessageReceiver;
-import io.livemirror.execution.scheduler.QueryScheduler;
-import java.util.concurrent.ScheduledExecutorService;
-import io.livemirror.cluster.source.ServingStores;
-import java.util.Set;
-import io.livemirror.core.error.SqlState;
-import java.util.concurrent.TimeUnit;
-import io.livemirror.protocol.transport.Transport;
+
 /** A node's part in distributed queries: the gateway of its own sessions, and the worker of all gateways. */
 public final class QueryService implements QueryGateway, AutoCloseable {
     static final int TICK_MILLIS = 100;
@@ -33,10 +34,11 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private final AdmissionQueue freshAdmission;
     private final AdmissionQueue defaultAdmission;
     private final Set<GatewayQuery> queries = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("query-timer").daemon().factory());
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("query-timer").daemon().factory());
 
-    private QueryService(QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
+    private QueryService(
+            QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
         node = new QueryNode(
                 options,
                 transport,
@@ -44,14 +46,19 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new QueryScheduler(options.threadCount()),
                 new MemoryPool(options.memoryBytes()),
                 new PinRegistry(transport.getLocalNodeId(), stores));
-        services = new GatewayQuery.Services(node, new RemoteFragments(transport), new SnapshotChooser(watermarks, Clock.SYSTEM), new SnapshotRegistry(node));
+        services = new GatewayQuery.Services(
+                node,
+                new RemoteFragments(transport),
+                new SnapshotChooser(watermarks, Clock.SYSTEM),
+                new SnapshotRegistry(node));
         worker = new FragmentWorker(node);
         freshAdmission = new AdmissionQueue(options.maxRunningQueries());
         defaultAdmission = new AdmissionQueue(options.maxRunningQueries());
     }
 
     /** Starts the service and makes it the receiver of {@link Channel#QUERY}. */
-    public static QueryService start(QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
+    public static QueryService start(
+            QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
         QueryService service = new QueryService(options, transport, watermarks, stores);
         transport.register(Channel.QUERY, service.new Receiver());
         var _ = service.timer.scheduleWithFixedDelay(service::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -60,7 +67,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     @Override
     public QueryResult startQuery(QueryRequest request) {
-        GatewayQuery query = new GatewayQuery(services, request.snapshotOptions().hasStalenessLimit() ? freshAdmission : defaultAdmission, request);
+        GatewayQuery query = new GatewayQuery(
+                services, request.snapshotOptions().hasStalenessLimit() ? freshAdmission : defaultAdmission, request);
         queries.add(query);
         query.start(() -> queries.remove(query));
         return query.getResult();
@@ -85,7 +93,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
-        queries.forEach(query -> query.getResult().cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down")));
+        queries.forEach(query -> query.getResult()
+                .cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down")));
         worker.cancelAllFragments();
         node.pins().releaseAllLeases();
         node.scheduler().close();
@@ -111,7 +120,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             switch (type) {
                 case START -> worker.onStart(senderNodeId, id, message);
                 case CHUNK, CREDIT, POLL, CANCEL -> worker.onMessage(type, senderNodeId, id, message);
-                case RESULT, FAILURE, CHUNK_REQUEST -> services.remoteFragments().onMessage(type, senderNodeId, id, message);
+                case RESULT, FAILURE, CHUNK_REQUEST ->
+                    services.remoteFragments().onMessage(type, senderNodeId, id, message);
                 case PIN -> {
                     long timestampMicros = message.getLong();
                     long[] sourceIds = new long[message.remaining() / Long.BYTES];

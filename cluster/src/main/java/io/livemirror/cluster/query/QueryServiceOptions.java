@@ -1,6 +1,7 @@
 package io.livemirror.cluster.query;
 
 import java.nio.file.Path;
+
 /**
  * A node's resources for queries.
  *
@@ -9,10 +10,16 @@ import java.nio.file.Path;
  * @param threadCount how many query threads run at a time
  * @param maxRunningQueries how many queries with a freshness limit, and how many without, this gateway admits at a time
  */
-public record QueryServiceOptions(Path spillDirectory, long memoryBytes, long queryMemoryBytes, int threadCount, int maxRunningQueries) {
+public record QueryServiceOptions(
+        Path spillDirectory, long memoryBytes, long queryMemoryBytes, int threadCount, int maxRunningQueries) {
     private static final int DEFAULT_MAX_RUNNING_QUERIES = 128;
 
     public static QueryServiceOptions createDefault(Path spillDirectory, long memoryBytes) {
-        return new QueryServiceOptions(spillDirectory, memoryBytes, memoryBytes / 4 * 3, Runtime.getRuntime().availableProcessors(), DEFAULT_MAX_RUNNING_QUERIES);
+        return new QueryServiceOptions(
+                spillDirectory,
+                memoryBytes,
+                memoryBytes / 4 * 3,
+                Runtime.getRuntime().availableProcessors(),
+                DEFAULT_MAX_RUNNING_QUERIES);
     }
 }

@@ -1,15 +1,16 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.catalog.SourceDefinition;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.time.Instant;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Set;
-import io.livemirror.cluster.catalog.SourceDefinition;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
+
 /**
  * A timestamp and the sources that are read at it. While anything references it, it can hold a lease on every serving
  * replica. A short query takes none, because replicas keep a grace period of history. Thread-safe.
@@ -80,15 +81,24 @@ final class QuerySnapshot {
         Map<Integer, LongStream.Builder> sourceIdsByNode = new HashMap<>();
         for (SourceDefinition source : sources) {
             for (int nodeId : source.placement().servingNodeIds()) {
-                sourceIdsByNode.computeIfAbsent(nodeId, _ -> LongStream.builder()).add(source.id());
+                sourceIdsByNode
+                        .computeIfAbsent(nodeId, _ -> LongStream.builder())
+                        .add(source.id());
             }
         }
         sourceIdsByNode.forEach((nodeId, sourceIds) -> {
             leasedNodeIds.add(nodeId);
             if (nodeId == node.getId()) {
-                node.pins().renewLease(nodeId, id, timestampMicros, sourceIds.build().toArray());
+                node.pins()
+                        .renewLease(
+                                nodeId, id, timestampMicros, sourceIds.build().toArray());
             } else {
-                MessageType.PIN.sendValues(node.transport(), nodeId, id, LongStream.concat(LongStream.of(timestampMicros), sourceIds.build()).toArray());
+                MessageType.PIN.sendValues(
+                        node.transport(),
+                        nodeId,
+                        id,
+                        LongStream.concat(LongStream.of(timestampMicros), sourceIds.build())
+                                .toArray());
             }
         });
     }

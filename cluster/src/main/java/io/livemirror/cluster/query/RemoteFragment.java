@@ -1,12 +1,13 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.protocol.transport.Transport;
+
 /** The gateway's end of a fragment on another node. Network threads queue its results for the query's thread. */
 final class RemoteFragment {
     private static final int CHUNK_BYTES = 2 << 20;
@@ -26,9 +27,19 @@ final class RemoteFragment {
     private long creditedBytes;
 
     /** The entries of the messages that arrived since the last call, and what followed them. */
-    record Progress(List<ByteBuffer> results, boolean isComplete, @Nullable FragmentFailure failure) {}
+    record Progress(
+            List<ByteBuffer> results,
+            boolean isComplete,
+            @Nullable FragmentFailure failure) {}
 
-    RemoteFragment(Transport transport, int nodeId, long id, ByteBuffer request, QueryTask task, long startTick, int timeoutTicks) {
+    RemoteFragment(
+            Transport transport,
+            int nodeId,
+            long id,
+            ByteBuffer request,
+            QueryTask task,
+            long startTick,
+            int timeoutTicks) {
         this.transport = transport;
         this.nodeId = nodeId;
         this.id = id;
@@ -64,12 +75,21 @@ final class RemoteFragment {
 
     void sendStart(FragmentAssignment assignment) {
         ByteBuffer header = MessageType.START.createMessage(id, 1 + Integer.BYTES);
-        header.put((byte) (task.hasFreshnessLimit() ? 1 : 0)).putInt(request.limit()).flip();
+        header.put((byte) (task.hasFreshnessLimit() ? 1 : 0))
+                .putInt(request.limit())
+                .flip();
         transport.send(nodeId, Channel.QUERY, header, assignment.encodeAssignment(), sliceChunk(0));
     }
 
     void sendChunk(int offset) {
-        transport.send(nodeId, Channel.QUERY, MessageType.CHUNK.createMessage(id, Integer.BYTES).putInt(offset).flip(), sliceChunk(offset));
+        transport.send(
+                nodeId,
+                Channel.QUERY,
+                MessageType.CHUNK
+                        .createMessage(id, Integer.BYTES)
+                        .putInt(offset)
+                        .flip(),
+                sliceChunk(offset));
     }
 
     synchronized void cancelIfRunning() {
@@ -104,7 +124,8 @@ final class RemoteFragment {
 
     synchronized void onTick(long tick, long lastMessageTick) {
         if (tick - Math.max(startTick, lastMessageTick) > timeoutTicks) {
-            onFailure(FragmentFailure.createUnavailable(nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
+            onFailure(FragmentFailure.createUnavailable(
+                    nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
         } else if (isRunning() && tick - startTick > 1) {
             MessageType.POLL.sendValues(transport, nodeId, id, consumedBytes);
         }

@@ -1,17 +1,19 @@
 package io.livemirror.cluster.query;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.livemirror.execution.scheduler.QueryTask;
-import java.util.concurrent.ThreadLocalRandom;
 import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** The fragments that this gateway is running on other nodes. It routes their messages and detects failed nodes. */
 final class RemoteFragments {
     private final Transport transport;
     // A random start keeps a restarted gateway from reusing an id that a worker still knows.
-    private final AtomicLong nextFragmentId = new AtomicLong(ThreadLocalRandom.current().nextLong());
+    private final AtomicLong nextFragmentId =
+            new AtomicLong(ThreadLocalRandom.current().nextLong());
     private final Map<Long, RemoteFragment> fragments = new ConcurrentHashMap<>();
     private final Map<Integer, AtomicLong> lastMessageTicks = new ConcurrentHashMap<>();
     private final AtomicLong tickCount = new AtomicLong();
@@ -21,9 +23,11 @@ final class RemoteFragments {
     }
 
     /** Sends a fragment. It fails if its node sends nothing, for any query, during {@code timeoutTicks}. */
-    RemoteFragment startFragment(int nodeId, FragmentAssignment assignment, ByteBuffer request, QueryTask task, int timeoutTicks) {
+    RemoteFragment startFragment(
+            int nodeId, FragmentAssignment assignment, ByteBuffer request, QueryTask task, int timeoutTicks) {
         long fragmentId = nextFragmentId.getAndIncrement();
-        RemoteFragment fragment = new RemoteFragment(transport, nodeId, fragmentId, request, task, tickCount.get(), timeoutTicks);
+        RemoteFragment fragment =
+                new RemoteFragment(transport, nodeId, fragmentId, request, task, tickCount.get(), timeoutTicks);
         fragments.put(fragmentId, fragment);
         fragment.sendStart(assignment);
         return fragment;
@@ -58,7 +62,10 @@ final class RemoteFragments {
     /** Counts ticks rather than time, so that a pause of this process does not look like a failure of the others. */
     void onTick() {
         long tick = tickCount.incrementAndGet();
-        fragments.values().forEach(fragment -> fragment.onTick(tick, getLastMessageTick(fragment.getNodeId()).get()));
+        fragments
+                .values()
+                .forEach(fragment -> fragment.onTick(
+                        tick, getLastMessageTick(fragment.getNodeId()).get()));
     }
 
     private AtomicLong getLastMessageTick(int nodeId) {

@@ -1,18 +1,19 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayList;
-import io.livemirror.cluster.source.ClusterWatermarks;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import java.util.Map;
-import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceWatermark;
-import io.livemirror.core.error.SqlState;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
 import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Chooses the serving replica that reads each source for one query, and remembers the replicas that failed it. Without
  * failures the choice is stable, so that the aggregate cache hits, unless that replica has not applied the snapshot.
@@ -95,7 +96,8 @@ final class ReplicaChooser {
         boolean hasUsableReplica = false;
         LivemirrorException error = null;
         List<Integer> servingNodeIds = source.placement().servingNodeIds();
-        for (SourceWatermark.Replica replica : watermark == null ? List.<SourceWatermark.Replica>of() : watermark.replicas()) {
+        for (SourceWatermark.Replica replica :
+                watermark == null ? List.<SourceWatermark.Replica>of() : watermark.replicas()) {
             LivemirrorException replicaError = replicaErrors.get(new Replica(source.id(), replica.nodeId()));
             if (replicaError != null) {
                 error = replicaError;
@@ -103,7 +105,8 @@ final class ReplicaChooser {
             }
             hasUsableReplica = true;
             int rankCount = servingNodeIds.size() + 1;
-            int rank = getFailureCount(replica.nodeId()) * rankCount + Math.floorMod(servingNodeIds.indexOf(replica.nodeId()), rankCount);
+            int rank = getFailureCount(replica.nodeId()) * rankCount
+                    + Math.floorMod(servingNodeIds.indexOf(replica.nodeId()), rankCount);
             if (replica.watermarkMicros() >= timestampMicros && rank < bestRank) {
                 bestRank = rank;
                 bestNodeId = replica.nodeId();

@@ -1,16 +1,17 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayDeque;
-import io.livemirror.core.vector.Batch;
-import java.util.function.BooleanSupplier;
-import java.util.Deque;
 import io.livemirror.core.error.LivemirrorException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.core.error.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** The bounded queue between a query's threads and the session that reads its rows. */
 final class ResultBuffer implements QueryResult {
     private static final long CAPACITY_BYTES = 1 << 20;

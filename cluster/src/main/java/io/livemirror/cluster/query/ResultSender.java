@@ -1,18 +1,19 @@
 package io.livemirror.cluster.query;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
-import java.nio.ByteBuffer;
-import io.livemirror.protocol.transport.Channel;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import java.util.Map;
-import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.core.error.SqlState;
-import io.livemirror.protocol.transport.Transport;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** Sends a fragment's batches to its gateway, several per message, within a window of unconsumed bytes. Thread-safe. */
 final class ResultSender {
     static final int WINDOW_BYTES = 4 << 20;
@@ -49,7 +50,8 @@ final class ResultSender {
         if (entry.length > Transport.MAX_MESSAGE_BYTES / 2) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a row of %d bytes exceeds the limit of %d between nodes".formatted(entry.length, Transport.MAX_MESSAGE_BYTES / 2));
+                    "a row of %d bytes exceeds the limit of %d between nodes"
+                            .formatted(entry.length, Transport.MAX_MESSAGE_BYTES / 2));
         }
         addEntry(tag, entry);
         task.waitUntil(() -> producedBytes.get() - consumedBytes.get() < WINDOW_BYTES);
@@ -58,7 +60,11 @@ final class ResultSender {
     synchronized void sendLastMessage(List<Map<String, Long>> counters) {
         if (!counters.isEmpty()) {
             byte[] content = FragmentCodec.encodeValue(counters);
-            addEntry(MessageType.COUNTERS_TAG, ByteBuffer.allocate(ENTRY_HEADER_BYTES + content.length).put(ENTRY_HEADER_BYTES, content).array());
+            addEntry(
+                    MessageType.COUNTERS_TAG,
+                    ByteBuffer.allocate(ENTRY_HEADER_BYTES + content.length)
+                            .put(ENTRY_HEADER_BYTES, content)
+                            .array());
         }
         sendMessage(true);
     }
@@ -72,7 +78,8 @@ final class ResultSender {
     /** Sends the buffered entries. Even an empty message shows that the fragment runs and that none was lost. */
     synchronized void sendMessage(boolean isLast) {
         ByteBuffer header = MessageType.RESULT.createMessage(fragmentId, Integer.BYTES + 1);
-        entries.addFirst(header.putInt(nextSequence++).put((byte) (isLast ? 1 : 0)).flip());
+        entries.addFirst(
+                header.putInt(nextSequence++).put((byte) (isLast ? 1 : 0)).flip());
         transport.send(gatewayNodeId, Channel.QUERY, entries.toArray(ByteBuffer[]::new));
         entries.clear();
         bufferedBytes = 0;

@@ -1,19 +1,20 @@
 package io.livemirror.cluster.query;
 
-import java.math.BigDecimal;
 import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.core.time.Clock;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.time.Clock;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.source.SourceWatermark;
-import io.livemirror.core.error.SqlState;
 import java.util.concurrent.TimeUnit;
-import io.livemirror.cluster.source.WatermarkView;
+import org.jspecify.annotations.Nullable;
+
 /** Chooses a query's timestamp from the sources' watermarks, and enforces the snapshot settings. Thread-safe. */
 final class SnapshotChooser {
     /** A source that was just created or activated normally reaches the others within milliseconds. */
@@ -43,13 +44,16 @@ final class SnapshotChooser {
         checkSourcesExist(catalog, options.excludedSourceNames(), "excluded_sources");
         // Naming a staged source is the way to inspect it before it is activated.
         return catalog.sources().values().stream()
-                .filter(source -> options.sourceNames().isEmpty() ? !source.staged() : options.sourceNames().contains(source.name()))
+                .filter(source -> options.sourceNames().isEmpty()
+                        ? !source.staged()
+                        : options.sourceNames().contains(source.name()))
                 .filter(source -> !options.excludedSourceNames().contains(source.name()))
                 .toList();
     }
 
     /** Blocks until the view after {@code view}, or briefly. */
-    static WatermarkView waitForAdvance(ClusterWatermarks watermarks, WatermarkView view, long timeoutNanos, QueryTask task) {
+    static WatermarkView waitForAdvance(
+            ClusterWatermarks watermarks, WatermarkView view, long timeoutNanos, QueryTask task) {
         WatermarkView next = task.callBlocking(() -> {
             try {
                 return watermarks.waitForAdvance(view, Math.min(timeoutNanos, CANCELLATION_CHECK_NANOS));
@@ -86,7 +90,8 @@ final class SnapshotChooser {
 
     /** Fails if a transaction's existing snapshot does not satisfy {@code options}. */
     void checkSnapshot(QuerySnapshot snapshot, SnapshotOptions options) {
-        Obstacle obstacle = findUnmetSetting(snapshot.getSources(), snapshot.getTimestampMicros(), options, watermarks.getView());
+        Obstacle obstacle =
+                findUnmetSetting(snapshot.getSources(), snapshot.getTimestampMicros(), options, watermarks.getView());
         if (obstacle != null) {
             throw new LivemirrorException(obstacle.state, obstacle.message);
         }
@@ -99,24 +104,35 @@ final class SnapshotChooser {
             minimum = Math.min(minimum, watermark == null ? SourceWatermark.NO_WATERMARK : watermark.watermarkMicros());
         }
         // Finished sources are complete at any time.
-        return minimum == SourceWatermark.FINISHED_WATERMARK ? Math.max(clock.getWallMicros(), view.getHorizonMicros()) : minimum;
+        return minimum == SourceWatermark.FINISHED_WATERMARK
+                ? Math.max(clock.getWallMicros(), view.getHorizonMicros())
+                : minimum;
     }
 
-    private static @Nullable Obstacle findUnreadySource(List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
+    private static @Nullable Obstacle findUnreadySource(
+            List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
         for (SourceDefinition source : sources) {
             SourceWatermark watermark = view.findSource(source.id());
             if (watermark == null) {
-                return createUnready(source, "has no watermark: none of its serving replicas has reported", options.hasStalenessLimit() ? JOIN_TIMEOUT_NANOS : REPLICA_TIMEOUT_NANOS);
+                return createUnready(
+                        source,
+                        "has no watermark: none of its serving replicas has reported",
+                        options.hasStalenessLimit() ? JOIN_TIMEOUT_NANOS : REPLICA_TIMEOUT_NANOS);
             }
             if (watermark.watermarkMicros() == SourceWatermark.NO_WATERMARK) {
-                return createUnready(source, "has no watermark: it has sent no transaction or heartbeat", JOIN_TIMEOUT_NANOS);
+                return createUnready(
+                        source, "has no watermark: it has sent no transaction or heartbeat", JOIN_TIMEOUT_NANOS);
             }
             // Its own history is enough for a source that is read alone.
-            if (sources.size() > 1 && timestampMicros < view.getHorizonMicros() && watermark.watermarkMicros() <= timestampMicros) {
+            if (sources.size() > 1
+                    && timestampMicros < view.getHorizonMicros()
+                    && watermark.watermarkMicros() <= timestampMicros) {
                 return createUnready(
                         source,
                         "has not caught up with the other sources: its watermark is %s, and the oldest snapshot is %s"
-                                .formatted(QuerySnapshot.formatTimestamp(watermark.watermarkMicros()), QuerySnapshot.formatTimestamp(view.getHorizonMicros())),
+                                .formatted(
+                                        QuerySnapshot.formatTimestamp(watermark.watermarkMicros()),
+                                        QuerySnapshot.formatTimestamp(view.getHorizonMicros())),
                         JOIN_TIMEOUT_NANOS);
             }
         }
@@ -124,20 +140,26 @@ final class SnapshotChooser {
     }
 
     private static Obstacle createUnready(SourceDefinition source, String problem, long timeoutNanos) {
-        return new Obstacle(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source \"%s\" %s".formatted(source.name(), problem), timeoutNanos);
+        return new Obstacle(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "source \"%s\" %s".formatted(source.name(), problem),
+                timeoutNanos);
     }
 
-    private static @Nullable Obstacle findUnmetSetting(List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
+    private static @Nullable Obstacle findUnmetSetting(
+            List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
         if (timestampMicros < options.minTimestampMicros()) {
             return new Obstacle(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the transaction's snapshot at %s is before min_snapshot_timestamp".formatted(QuerySnapshot.formatTimestamp(timestampMicros)),
+                    "the transaction's snapshot at %s is before min_snapshot_timestamp"
+                            .formatted(QuerySnapshot.formatTimestamp(timestampMicros)),
                     Long.MAX_VALUE);
         }
         if (!options.hasStalenessLimit()) {
             return null;
         }
-        WatermarkView.Lag lag = view.computeLag(sources.stream().mapToInt(SourceDefinition::id).toArray(), timestampMicros);
+        WatermarkView.Lag lag =
+                view.computeLag(sources.stream().mapToInt(SourceDefinition::id).toArray(), timestampMicros);
         if (lag.lagMicros() <= options.maxStalenessMicros()) {
             return null;
         }
@@ -147,9 +169,13 @@ final class SnapshotChooser {
                 .filter(source -> source.id() == lag.slowestSourceId())
                 .forEach(source -> message.append("; the slowest source is \"%s\"".formatted(source.name())));
         if (lag.clockSkewMicros() > options.maxStalenessMicros() / 2) {
-            message.append("; clock skew: a source's clock is %s ahead of this node's".formatted(formatMillis(lag.clockSkewMicros())));
+            message.append("; clock skew: a source's clock is %s ahead of this node's"
+                    .formatted(formatMillis(lag.clockSkewMicros())));
         }
-        return new Obstacle(SqlState.SNAPSHOT_TOO_OLD, message.toString(), TimeUnit.MICROSECONDS.toNanos(options.stalenessWaitMicros()));
+        return new Obstacle(
+                SqlState.SNAPSHOT_TOO_OLD,
+                message.toString(),
+                TimeUnit.MICROSECONDS.toNanos(options.stalenessWaitMicros()));
     }
 
     private static String formatMillis(long micros) {
@@ -159,7 +185,8 @@ final class SnapshotChooser {
     private static void checkSourcesExist(Catalog catalog, List<String> names, String settingName) {
         for (String name : names) {
             if (catalog.findSource(name) == null) {
-                throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "source \"%s\" in %s does not exist".formatted(name, settingName));
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_OBJECT, "source \"%s\" in %s does not exist".formatted(name, settingName));
             }
         }
     }

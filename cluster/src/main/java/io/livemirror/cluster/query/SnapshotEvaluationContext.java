@@ -1,12 +1,14 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Literal;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.core.type.TypeKind;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
 /** A session's values, with the timestamp of the query's snapshot. */
-record SnapshotEvaluationContext(EvaluationContext session, @Nullable Long snapshotTimestampMicros) implements EvaluationContext {
+record SnapshotEvaluationContext(
+        EvaluationContext session, @Nullable Long snapshotTimestampMicros) implements EvaluationContext {
     @Override
     public @Nullable Long findSnapshotTimestampMicros() {
         return snapshotTimestampMicros;

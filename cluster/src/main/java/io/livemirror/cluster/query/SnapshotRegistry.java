@@ -1,12 +1,13 @@
 package io.livemirror.cluster.query;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** The snapshots that this gateway's queries and transactions hold. Thread-safe. */
 final class SnapshotRegistry {
     private final QueryNode node;

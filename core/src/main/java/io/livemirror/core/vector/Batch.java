@@ -1,6 +1,7 @@
 package io.livemirror.core.vector;
 
 import java.util.Arrays;
+
 /** Rows in columnar form. A consumer never modifies a batch, and copies what it keeps after the call that gave it. */
 public record Batch(ColumnVector[] columns, int rowCount) {
     /** The number of rows that operators aim to put in one batch. */

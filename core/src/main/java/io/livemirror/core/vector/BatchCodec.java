@@ -16,13 +16,13 @@ public final class BatchCodec {
     /** Returns {@code headerLength} zero bytes, for the caller to fill, followed by the encoded batch. */
     public static byte[] encodeBatch(Batch batch, int headerLength) {
         int rowCount = batch.rowCount();
-ColumnVector[] columns = batch.columns().clone();
-for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-if (columns[columnIndex] instanceof DictionaryVector codes) {
-columns[columnIndex] = codes.flatten(rowCount);
-}
-}
-long length = headerLength + measureBatch(new Batch(columns, rowCount));
+        ColumnVector[] columns = batch.columns().clone();
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            if (columns[columnIndex] instanceof DictionaryVector codes) {
+                columns[columnIndex] = codes.flatten(rowCount);
+            }
+        }
+        long length = headerLength + measureBatch(new Batch(columns, rowCount));
         ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(length)).order(ByteOrder.LITTLE_ENDIAN);
         buffer.position(headerLength).putInt(rowCount).putInt(columns.length);
         for (ColumnVector column : columns) {
@@ -32,17 +32,19 @@ long length = headerLength + measureBatch(new Batch(columns, rowCount));
     }
 
     /** Returns the encoded length of {@code batch}, which is also close to the heap size of a copy. */
-public static long measureBatch(Batch batch) {
-int rowCount = batch.rowCount();
-long length = 2L * Integer.BYTES;
-for (ColumnVector column : batch.columns()) {
-length += 1L + Integer.BYTES + (column.nulls() == null ? 0 : rowCount);
-length += column instanceof LongVector ? (long) Long.BYTES * rowCount : (long) Integer.BYTES * rowCount + countDataBytes(Vectors.toBytes(column, rowCount), rowCount);
-}
-return length;
-}
+    public static long measureBatch(Batch batch) {
+        int rowCount = batch.rowCount();
+        long length = 2L * Integer.BYTES;
+        for (ColumnVector column : batch.columns()) {
+            length += 1L + Integer.BYTES + (column.nulls() == null ? 0 : rowCount);
+            length += column instanceof LongVector
+                    ? (long) Long.BYTES * rowCount
+                    : (long) Integer.BYTES * rowCount + countDataBytes(Vectors.toBytes(column, rowCount), rowCount);
+        }
+        return length;
+    }
 
-/** Decodes the batch at the position of {@code source}, which does not move. The result shares nothing with it. */
+    /** Decodes the batch at the position of {@code source}, which does not move. The result shares nothing with it. */
     public static Batch decodeBatch(ByteBuffer source) {
         ByteBuffer buffer = source.slice().order(ByteOrder.LITTLE_ENDIAN);
         int rowCount = buffer.getInt();

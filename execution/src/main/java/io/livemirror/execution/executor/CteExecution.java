@@ -1,36 +1,39 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
-import io.livemirror.execution.operator.BatchSink;
-import java.nio.ByteBuffer;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
-import java.util.HashSet;
-import io.livemirror.execution.operator.KeyColumns;
-import java.util.List;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
-import java.util.Set;
 import io.livemirror.execution.operator.StreamingSink;
-import java.util.function.UnaryOperator;
+import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
 import io.livemirror.execution.plan.PlanNode.With;
+import io.livemirror.execution.plan.PlanNodes;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
 /** Runs {@link With} and {@link RecursiveUnion}, which bind a CTE id to materialized rows. */
 final class CteExecution {
     private CteExecution() {}
 
     static void executeWith(With node, NodeRun run) {
-        run.outputInput(node.body(), run.scope().withCte(node.cteId(), run.collectRows(node.definition(), run.scope())));
+        run.outputInput(
+                node.body(), run.scope().withCte(node.cteId(), run.collectRows(node.definition(), run.scope())));
     }
 
     /** Outputs each iteration before it computes the next, so that a LIMIT can end an unbounded recursion. */
     static void executeRecursiveUnion(RecursiveUnion node, NodeRun run) {
         List<DataType> types = PlanNodes.getOutputTypes(node);
-        UnaryOperator<Batch> deduplicator = node.isAll() ? batch -> batch : new SeenRows(types, run.context())::removeSeenRows;
+        UnaryOperator<Batch> deduplicator =
+                node.isAll() ? batch -> batch : new SeenRows(types, run.context())::removeSeenRows;
         BatchSink output = run.sinks().get();
         NodeContext previousContext = run.executor().createContext(node);
         try {
@@ -39,7 +42,8 @@ final class CteExecution {
                 for (int batchIndex = 0; batchIndex < rows.getBatchCount(); batchIndex++) {
                     output.accept(rows.readBatch(batchIndex));
                 }
-                RowProducer step = run.executor().createProducer(node.step(), run.scope().withCte(node.cteId(), rows));
+                RowProducer step =
+                        run.executor().createProducer(node.step(), run.scope().withCte(node.cteId(), rows));
                 try (NodeContext _ = previousContext) {
                     previousContext = run.executor().createContext(node);
                     rows = runIteration(step, types, deduplicator, previousContext);
@@ -51,7 +55,8 @@ final class CteExecution {
         output.finish();
     }
 
-    private static RowBuffer runIteration(RowProducer input, List<DataType> types, UnaryOperator<Batch> deduplicator, OperatorContext context) {
+    private static RowBuffer runIteration(
+            RowProducer input, List<DataType> types, UnaryOperator<Batch> deduplicator, OperatorContext context) {
         RowBuffer rows = new RowBuffer(types, context);
         input.produceRows(List.of(), StreamingSink.mapBatches(rows::createSink, deduplicator));
         return rows;

@@ -1,16 +1,17 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.expression.ExpressionProperties;
-import io.livemirror.execution.plan.PlanNode.Filter;
-import java.util.List;
-import java.util.Map;
+import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Filter;
+import io.livemirror.execution.plan.PlanNode.Project;
+import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
-import io.livemirror.execution.plan.PlanNode.Project;
-import io.livemirror.execution.operator.RowBuffer;
-import io.livemirror.execution.plan.PlanNode.TableScan;
+import java.util.List;
+import java.util.Map;
+
 /**
  * The input of a {@link Gather}, ready to run on any node: its parameters are literals, and each {@link Broadcast} is a
  * {@link CteScan} of materialized rows.
@@ -28,6 +29,8 @@ public record Fragment(PlanNode plan, Map<Integer, RowBuffer> broadcasts, List<C
         while (node instanceof Filter || node instanceof Project) {
             node = PlanNodes.getInputs(node).getFirst();
         }
-        return node instanceof TableScan && filters.isEmpty() && !PlanRewriter.containsExpression(plan, ExpressionProperties::isVolatile);
+        return node instanceof TableScan
+                && filters.isEmpty()
+                && !PlanRewriter.containsExpression(plan, ExpressionProperties::isVolatile);
     }
 }

@@ -2,10 +2,11 @@ package io.livemirror.execution.executor;
 
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.PlanNode.Gather;
 import java.util.List;
-import io.livemirror.execution.operator.OperatorContext;
 import java.util.function.Supplier;
+
 /** What the part of a plan that runs on the gateway needs from outside the executor. */
 public interface GatewayServices {
     /** Returns the rows of a {@link VirtualScan}. It may block. */

@@ -1,19 +1,20 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.operator.join.HashJoin;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.CteScan;
 import io.livemirror.execution.plan.PlanNode.Filter;
-import io.livemirror.execution.operator.join.HashJoin;
-import java.util.IdentityHashMap;
 import io.livemirror.execution.plan.PlanNode.Join;
-import java.util.List;
-import io.livemirror.execution.scan.PinnedSource;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanNode.Project;
-import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.PinnedSource;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.function.Supplier;
+
 /**
  * Runs a {@link Join}. A co-located one runs source by source, so that each hash table and its runtime filter cover only
  * one source's keys and tend to fit a core's cache.
@@ -45,7 +46,10 @@ final class JoinExecution {
         buildSharedJoins(node.right(), run, sharedJoins);
         List<PinnedSource> sources = run.scope().sources();
         SinkPool pool = new SinkPool(run.sinks());
-        run.context().runInParallel(sources.size(), index -> joinInputs(node, run, run.scope().withSource(sources.get(index), sharedJoins), pool));
+        run.context()
+                .runInParallel(
+                        sources.size(),
+                        index -> joinInputs(node, run, run.scope().withSource(sources.get(index), sharedJoins), pool));
         pool.finishSinks(run.context());
     }
 

@@ -1,17 +1,18 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.execution.operator.BatchSink;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.livemirror.execution.expression.EvaluationContext;
-import io.livemirror.execution.scheduler.LoopWorker;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.scheduler.LoopWorker;
 import java.util.Queue;
-import io.livemirror.execution.memory.SpillFile;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+
 /** The context of one run of one plan node. Closing it releases the node's memory and spill files. */
 public final class NodeContext implements OperatorContext, AutoCloseable {
     private final QueryRuntime runtime;
@@ -41,7 +42,9 @@ public final class NodeContext implements OperatorContext, AutoCloseable {
 
     @Override
     public void runPipeline(MorselSource source, Supplier<BatchSink> sinkFactory) {
-        runtime.task().runParallel(source.getMorselCount(), () -> new PipelineWorker(source.createReader(), sinkFactory.get()));
+        runtime.task()
+                .runParallel(
+                        source.getMorselCount(), () -> new PipelineWorker(source.createReader(), sinkFactory.get()));
     }
 
     @Override

@@ -1,22 +1,28 @@
 package io.livemirror.execution.executor;
 
 import io.livemirror.core.vector.Batch;
-import io.livemirror.execution.operator.BatchSink;
-import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
-import java.util.List;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.MorselSource;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+
 /** One run of a plan node: its bindings, its resources, and the runtime filters and sinks of its consumer. */
-record NodeRun(PlanExecutor executor, Scope scope, NodeContext context, List<ColumnFilter> filters, Supplier<BatchSink> sinks) {
+record NodeRun(
+        PlanExecutor executor,
+        Scope scope,
+        NodeContext context,
+        List<ColumnFilter> filters,
+        Supplier<BatchSink> sinks) {
     private static final Batch SINGLE_ROW = new Batch(new ColumnVector[0], 1);
 
     RowProducer getInput(PlanNode input) {
@@ -38,7 +44,8 @@ record NodeRun(PlanExecutor executor, Scope scope, NodeContext context, List<Col
     }
 
     RowBuffer collectRows(PlanNode input, Scope inputScope) {
-        return RowBuffer.collectRows(executor.createProducer(input, inputScope), List.of(), PlanNodes.getOutputTypes(input), context);
+        return RowBuffer.collectRows(
+                executor.createProducer(input, inputScope), List.of(), PlanNodes.getOutputTypes(input), context);
     }
 
     Evaluator compileExpression(Expression bound) {

@@ -1,17 +1,18 @@
 package io.livemirror.execution.executor;
 
-import java.util.ArrayList;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.BatchSink;
-import java.util.function.Consumer;
-import io.livemirror.core.type.DataType;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.core.vector.Vectors;
+
 /**
  * Passes the batches of a parallel scan pipeline to one consumer in morsel order, and drops a prefix of the rows. The
  * thread that completes the next morsel delivers it, and the completed ones after it.

@@ -1,15 +1,16 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Broadcast;
 import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanStatistics;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.plan.PlanStatistics;
 import java.util.stream.Stream;
+
 /** Named counters for each node of a plan, by identity. Thread-safe. */
 public final class PlanCounters implements PlanStatistics {
     private final IdentityHashMap<PlanNode, Map<String, Long>> counters = new IdentityHashMap<>();

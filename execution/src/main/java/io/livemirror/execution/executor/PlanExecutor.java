@@ -1,66 +1,67 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.execution.plan.PlanNode.Aggregate;
-import io.livemirror.execution.aggregate.Aggregations;
-import io.livemirror.execution.plan.PlanNode.Apply;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
-import io.livemirror.execution.operator.BatchSink;
-import io.livemirror.execution.plan.PlanNode.BindReferences;
-import io.livemirror.execution.operator.BlockingOperator;
-import io.livemirror.execution.plan.PlanNode.Broadcast;
-import io.livemirror.execution.operator.ColumnFilter;
-import io.livemirror.execution.expression.Expression.ColumnReference;
-import io.livemirror.execution.plan.PlanNode.CteScan;
-import io.livemirror.core.type.DataType;
-import io.livemirror.execution.plan.PlanNode.DistinctOn;
-import io.livemirror.execution.operator.sort.DistinctOnSink;
-import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
+import io.livemirror.execution.aggregate.Aggregations;
 import io.livemirror.execution.expression.Expression;
-import io.livemirror.execution.plan.PlanNode.Filter;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.BlockingOperator;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.FilterSink;
-import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.operator.GroupingSetSink;
-import java.util.IdentityHashMap;
-import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.operator.KeyColumns;
-import io.livemirror.execution.operator.join.KeySet;
-import io.livemirror.execution.plan.PlanNode.Limit;
 import io.livemirror.execution.operator.LimitOperator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import io.livemirror.execution.operator.MorselSource;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.livemirror.execution.scan.PinnedSource;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.plan.PlanRewriter;
-import io.livemirror.execution.plan.PlanStatistics;
-import io.livemirror.execution.plan.PlanNode.Project;
 import io.livemirror.execution.operator.ProjectSink;
-import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
-import io.livemirror.execution.plan.PlanNode.SetOperation;
-import io.livemirror.execution.operator.sort.SetOperationOperator;
-import io.livemirror.execution.plan.PlanNode.Sort;
-import io.livemirror.execution.plan.SortKey;
-import io.livemirror.execution.operator.sort.SortOperator;
 import io.livemirror.execution.operator.StreamingSink;
-import java.util.function.Supplier;
-import io.livemirror.execution.plan.PlanNode.TableFunction;
 import io.livemirror.execution.operator.TableFunctionSink;
+import io.livemirror.execution.operator.join.KeySet;
+import io.livemirror.execution.operator.sort.DistinctOnSink;
+import io.livemirror.execution.operator.sort.SetOperationOperator;
+import io.livemirror.execution.operator.sort.SortOperator;
+import io.livemirror.execution.operator.window.WindowOperator;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Aggregate;
+import io.livemirror.execution.plan.PlanNode.Apply;
+import io.livemirror.execution.plan.PlanNode.BindReferences;
+import io.livemirror.execution.plan.PlanNode.Broadcast;
+import io.livemirror.execution.plan.PlanNode.CteScan;
+import io.livemirror.execution.plan.PlanNode.DistinctOn;
+import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
+import io.livemirror.execution.plan.PlanNode.Filter;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNode.Join;
+import io.livemirror.execution.plan.PlanNode.Limit;
+import io.livemirror.execution.plan.PlanNode.Project;
+import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
+import io.livemirror.execution.plan.PlanNode.SetOperation;
+import io.livemirror.execution.plan.PlanNode.Sort;
+import io.livemirror.execution.plan.PlanNode.TableFunction;
 import io.livemirror.execution.plan.PlanNode.TableScan;
-import io.livemirror.execution.scan.TableScans;
 import io.livemirror.execution.plan.PlanNode.TopN;
 import io.livemirror.execution.plan.PlanNode.UnionAll;
 import io.livemirror.execution.plan.PlanNode.Values;
 import io.livemirror.execution.plan.PlanNode.VirtualScan;
 import io.livemirror.execution.plan.PlanNode.Window;
-import io.livemirror.execution.operator.window.WindowOperator;
 import io.livemirror.execution.plan.PlanNode.With;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanRewriter;
+import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.plan.SortKey;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.scan.TableScans;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs a plan, or a fragment of one, on the calling query thread and its helpers. Each node wraps the sinks of its
  * consumer in its own and runs its input with those, so a pipeline extends from a scan or a blocking operator to the next
@@ -75,7 +76,8 @@ public final class PlanExecutor {
         this.gateway = gateway;
     }
 
-    public static void executePlan(PlanNode plan, QueryRuntime runtime, GatewayServices gateway, Supplier<BatchSink> sinkFactory) {
+    public static void executePlan(
+            PlanNode plan, QueryRuntime runtime, GatewayServices gateway, Supplier<BatchSink> sinkFactory) {
         Scope scope = new Scope(runtime.evaluationContext(), List.of(), Map.of(), Map.of(), new IdentityHashMap<>(0));
         new PlanExecutor(runtime, gateway).createProducer(plan, scope).produceRows(List.of(), sinkFactory);
     }
@@ -83,7 +85,9 @@ public final class PlanExecutor {
     public static void executeFragment(
             Fragment fragment, List<PinnedSource> sources, QueryRuntime runtime, Supplier<BatchSink> sinkFactory) {
         Scope scope = new Scope(null, sources, Map.of(), fragment.broadcasts(), new IdentityHashMap<>(0));
-        new PlanExecutor(runtime, null).createProducer(fragment.plan(), scope).produceRows(fragment.filters(), sinkFactory);
+        new PlanExecutor(runtime, null)
+                .createProducer(fragment.plan(), scope)
+                .produceRows(fragment.filters(), sinkFactory);
     }
 
     RowProducer createProducer(PlanNode node, Scope scope) {
@@ -103,18 +107,32 @@ public final class PlanExecutor {
         NodeContext context = run.context();
         switch (node) {
             case TableScan scan ->
-                run.outputMorsels(TableScans.open(run.scope().bindNode(scan, TableScan.class), run.scope().sources(), List.copyOf(run.filters()), context));
+                run.outputMorsels(TableScans.open(
+                        run.scope().bindNode(scan, TableScan.class),
+                        run.scope().sources(),
+                        List.copyOf(run.filters()),
+                        context));
             case Values values -> executeValues(values, run);
             case VirtualScan scan ->
-                run.outputMorsels(MorselSource.ofBatches(runtime.task().callBlocking(() -> getGateway().readVirtualTable(scan.qualifiedName()))));
-            case CteScan scan -> run.outputMorsels(Objects.requireNonNull(run.scope().ctes().get(scan.cteId())).getMorsels());
+                run.outputMorsels(MorselSource.ofBatches(
+                        runtime.task().callBlocking(() -> getGateway().readVirtualTable(scan.qualifiedName()))));
+            case CteScan scan ->
+                run.outputMorsels(Objects.requireNonNull(run.scope().ctes().get(scan.cteId()))
+                        .getMorsels());
             case TableFunction function -> {
-                Expression.Call call = run.scope().bindNode(function, TableFunction.class).call();
-                run.streamInput(function.input(), List.of(), output -> new TableFunctionSink(call, function.hasOrdinality(), context, output));
+                Expression.Call call =
+                        run.scope().bindNode(function, TableFunction.class).call();
+                run.streamInput(
+                        function.input(),
+                        List.of(),
+                        output -> new TableFunctionSink(call, function.hasOrdinality(), context, output));
             }
             case Filter filter -> {
                 Expression predicate = run.scope().bindExpression(filter.predicate());
-                run.streamInput(filter.input(), run.filters(), output -> new FilterSink(run.compileExpression(predicate), output));
+                run.streamInput(
+                        filter.input(),
+                        run.filters(),
+                        output -> new FilterSink(run.compileExpression(predicate), output));
             }
             case Project project -> executeProject(run.scope().bindNode(project, Project.class), run);
             case Aggregate aggregate -> executeAggregate(aggregate, run);
@@ -126,21 +144,29 @@ public final class PlanExecutor {
             case Apply apply -> SubqueryExecution.executeApply(apply, run);
             case BindReferences bind -> SubqueryExecution.executeBind(bind, run);
             case Sort sort -> executeSort(sort.input(), sort.keys(), SortOperator.NO_LIMIT, run);
-            case TopN topN -> executeSort(topN.input(), topN.keys(), RowCounts.evaluate(topN.limit(), topN.offset(), run).endIndex(), run);
+            case TopN topN ->
+                executeSort(
+                        topN.input(),
+                        topN.keys(),
+                        RowCounts.evaluate(topN.limit(), topN.offset(), run).endIndex(),
+                        run);
             case Limit limit -> {
                 RowCounts counts = RowCounts.evaluate(limit.limit(), limit.offset(), run);
                 KeyColumns ties = KeyColumns.ofInput(PlanNodes.getOutputTypes(limit.input()), limit.tieColumns());
-                new LimitOperator(counts.offset(), counts.endIndex(), ties).produceRows(run.getInput(limit.input()), context, run.sinks());
+                new LimitOperator(counts.offset(), counts.endIndex(), ties)
+                        .produceRows(run.getInput(limit.input()), context, run.sinks());
             }
             case DistinctOn distinct -> {
                 KeyColumns keys = KeyColumns.ofInput(PlanNodes.getOutputTypes(distinct.input()), distinct.keyColumns());
                 run.streamInput(distinct.input(), List.of(), output -> new DistinctOnSink(keys, output));
             }
             case Window window ->
-                new WindowOperator(run.scope().bindNode(window, Window.class), context).produceRows(run.getInput(window.input()), run.sinks());
+                new WindowOperator(run.scope().bindNode(window, Window.class), context)
+                        .produceRows(run.getInput(window.input()), run.sinks());
             case UnionAll union -> union.inputs().forEach(input -> run.streamInput(input, List.of(), output -> output));
             case SetOperation operation ->
-                new SetOperationOperator(operation, context).produceRows(run.getInput(operation.left()), run.getInput(operation.right()), run.sinks());
+                new SetOperationOperator(operation, context)
+                        .produceRows(run.getInput(operation.left()), run.getInput(operation.right()), run.sinks());
             case With with -> CteExecution.executeWith(with, run);
             case RecursiveUnion union -> CteExecution.executeRecursiveUnion(union, run);
             case Gather gather -> executeGather(gather, run);
@@ -154,7 +180,12 @@ public final class PlanExecutor {
             for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
                 int start = batchIndex * Batch.TARGET_ROW_COUNT;
                 BatchBuilder builder = new BatchBuilder(values.types());
-                for (List<Expression> row : values.rows().subList(start, Math.min(start + Batch.TARGET_ROW_COUNT, values.rows().size()))) {
+                for (List<Expression> row : values.rows()
+                        .subList(
+                                start,
+                                Math.min(
+                                        start + Batch.TARGET_ROW_COUNT,
+                                        values.rows().size()))) {
                     for (int column = 0; column < row.size(); column++) {
                         builder.getColumn(column).appendValue(run.evaluateScalar(row.get(column)), 0);
                     }
@@ -168,15 +199,22 @@ public final class PlanExecutor {
     private static void executeProject(Project project, NodeRun run) {
         List<Expression> expressions = project.expressions();
         List<ColumnFilter> filters = ColumnFilter.remapColumns(
-                run.filters(), column -> expressions.get(column) instanceof ColumnReference reference ? reference.index() : -1);
-        run.streamInput(project.input(), filters, output -> new ProjectSink(expressions, run.context().getEvaluationContext(), output));
+                run.filters(),
+                column -> expressions.get(column) instanceof ColumnReference reference ? reference.index() : -1);
+        run.streamInput(
+                project.input(),
+                filters,
+                output -> new ProjectSink(expressions, run.context().getEvaluationContext(), output));
     }
 
     private static void executeAggregate(Aggregate aggregate, NodeRun run) {
         List<Integer> groupColumns = aggregate.groupColumns();
-        List<ColumnFilter> filters = ColumnFilter.remapColumns(run.filters(), column -> column < groupColumns.size() ? groupColumns.get(column) : -1);
+        List<ColumnFilter> filters = ColumnFilter.remapColumns(
+                run.filters(), column -> column < groupColumns.size() ? groupColumns.get(column) : -1);
         MorselSource result = null;
-        if (filters.isEmpty() && !run.scope().sources().isEmpty() && run.scope().references().isEmpty()) {
+        if (filters.isEmpty()
+                && !run.scope().sources().isEmpty()
+                && run.scope().references().isEmpty()) {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
         }
         if (result == null) {
@@ -188,7 +226,8 @@ public final class PlanExecutor {
     }
 
     private static void executeSort(PlanNode input, List<SortKey> keys, long rowLimit, NodeRun run) {
-        new SortOperator(PlanNodes.getOutputTypes(input), keys, rowLimit, run.context()).produceRows(run.getInput(input), run.sinks());
+        new SortOperator(PlanNodes.getOutputTypes(input), keys, rowLimit, run.context())
+                .produceRows(run.getInput(input), run.sinks());
     }
 
     private void executeGather(Gather gather, NodeRun run) {
@@ -207,7 +246,8 @@ public final class PlanExecutor {
             broadcasts.put(cteId, run.collectRows(broadcast.input(), run.scope()));
             return new CteScan(cteId, PlanNodes.getOutputTypes(broadcast));
         }
-        return new PlanRewriter(input -> cutFragment(input, broadcasts, run), run.scope()::bindExpression).rewriteNode(node);
+        return new PlanRewriter(input -> cutFragment(input, broadcasts, run), run.scope()::bindExpression)
+                .rewriteNode(node);
     }
 
     private static Supplier<BatchSink> countRows(Supplier<BatchSink> sinkFactory, NodeContext context) {

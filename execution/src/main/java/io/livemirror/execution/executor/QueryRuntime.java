@@ -2,9 +2,10 @@ package io.livemirror.execution.executor;
 
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryPool;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.livemirror.execution.scheduler.QueryTask;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The resources and settings of one query on one node.
  *

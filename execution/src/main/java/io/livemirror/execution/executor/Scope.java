@@ -1,23 +1,24 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.join.HashJoin;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Join;
+import io.livemirror.execution.plan.PlanRewriter;
+import io.livemirror.execution.scan.PinnedSource;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import io.livemirror.execution.plan.PlanNode.Join;
 import java.util.List;
-import io.livemirror.execution.expression.Literal;
-import io.livemirror.core.error.LivemirrorException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.expression.Expression.OuterReference;
-import io.livemirror.execution.scan.PinnedSource;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanRewriter;
-import io.livemirror.execution.operator.RowBuffer;
+
 /**
  * What the enclosing plan nodes have bound for a subtree. Immutable.
  *

@@ -1,32 +1,33 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.execution.plan.PlanNode.Apply;
-import java.util.ArrayList;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.BatchCodec;
-import io.livemirror.execution.operator.BatchSink;
-import io.livemirror.execution.plan.PlanNode.BindReferences;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.ExpressionProperties;
-import io.livemirror.execution.operator.join.HashJoin;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.livemirror.execution.plan.JoinType;
-import io.livemirror.execution.operator.KeyColumns;
-import io.livemirror.execution.operator.LimitOperator;
-import java.util.List;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
-import java.util.Map;
 import io.livemirror.execution.memory.MemoryReservation;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.plan.PlanRewriter;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.StreamingSink;
-import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.join.HashJoin;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Apply;
+import io.livemirror.execution.plan.PlanNode.BindReferences;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanRewriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
 /** Runs {@link Apply} and {@link BindReferences}, which bind outer references to the values of rows. */
 final class SubqueryExecution extends StreamingSink {
     private static final int MAX_MEMOIZED_RESULTS = 1024;
@@ -62,7 +63,9 @@ final class SubqueryExecution extends StreamingSink {
             throw HashJoin.createCardinalityError();
         }
         List<Literal> values = IntStream.range(0, node.referenceIds().size())
-                .mapToObj(column -> rows.rowCount() == 0 ? Literal.ofNull(types.get(column)) : Literals.fromVector(types.get(column), rows.columns()[column], 0))
+                .mapToObj(column -> rows.rowCount() == 0
+                        ? Literal.ofNull(types.get(column))
+                        : Literals.fromVector(types.get(column), rows.columns()[column], 0))
                 .toList();
         run.outputInput(node.body(), run.scope().withReferences(node.referenceIds(), values));
     }
@@ -92,7 +95,9 @@ final class SubqueryExecution extends StreamingSink {
         };
         result = fetchRows(node.subquery(), run.scope().withReferences(node.referenceIds(), values), rowLimit, run);
         long byteCount = BatchCodec.measureBatch(result);
-        if (isMemoizing && memoizedResults.size() < MAX_MEMOIZED_RESULTS && memoizedBytes + byteCount <= MAX_MEMOIZED_BYTES) {
+        if (isMemoizing
+                && memoizedResults.size() < MAX_MEMOIZED_RESULTS
+                && memoizedBytes + byteCount <= MAX_MEMOIZED_BYTES) {
             memoizedResults.put(values, result);
             memoizedBytes += byteCount;
         }
@@ -116,7 +121,13 @@ final class SubqueryExecution extends StreamingSink {
                     appendPair(batch, row, result.columns(), resultRow);
                 }
                 if (!hasMatch && node.type() != JoinType.INNER) {
-                    appendPair(batch, row, subqueryTypes.stream().map(type -> Vectors.createNulls(type, 1)).toArray(ColumnVector[]::new), 0);
+                    appendPair(
+                            batch,
+                            row,
+                            subqueryTypes.stream()
+                                    .map(type -> Vectors.createNulls(type, 1))
+                                    .toArray(ColumnVector[]::new),
+                            0);
                 }
             }
         }
@@ -150,7 +161,9 @@ final class SubqueryExecution extends StreamingSink {
             BatchSink sink = batch -> {
                 synchronized (rows) {
                     rows.appendAll(batch);
-                    reservation.resize(Math.max(0, rows.getRetainedBytes() - RowBuffer.UNRESERVED_BYTES), "the result of a subquery for one row");
+                    reservation.resize(
+                            Math.max(0, rows.getRetainedBytes() - RowBuffer.UNRESERVED_BYTES),
+                            "the result of a subquery for one row");
                 }
             };
             new LimitOperator(0, rowLimit, KeyColumns.ofAllColumns(List.of()))

@@ -1,8 +1,9 @@
 package io.livemirror.execution.operator;
 
 import java.util.ArrayList;
-import java.util.function.IntUnaryOperator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+
 /** A runtime filter on one output column of a plan node, on its way down to a table scan. */
 public record ColumnFilter(int column, ValueFilter values) implements RuntimeFilter {
     /** Returns the filters on an input's columns. {@code columnMapping} returns -1 for a column of another origin. */

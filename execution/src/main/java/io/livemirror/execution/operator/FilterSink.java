@@ -2,6 +2,7 @@ package io.livemirror.execution.operator;
 
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.expression.Evaluator;
+
 /** Outputs the rows for which a predicate is true. */
 public final class FilterSink extends StreamingSink {
     private final Evaluator predicate;

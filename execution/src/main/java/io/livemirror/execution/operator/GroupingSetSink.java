@@ -1,11 +1,12 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import java.util.List;
-import io.livemirror.core.vector.Vectors;
+
 /** Runs {@link ExpandGroupingSets}: outputs each batch once per grouping set. */
 public final class GroupingSetSink extends StreamingSink {
     private final ExpandGroupingSets node;

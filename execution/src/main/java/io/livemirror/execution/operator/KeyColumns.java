@@ -1,14 +1,15 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.livemirror.core.type.PhysicalType;
-import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.VectorBuilder;
+import io.livemirror.execution.plan.PlanNodes;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Some columns of a batch as keys, whose representations are equal exactly if the SQL values are. */
 public record KeyColumns(List<Integer> columns, List<DataType> keyTypes) {
     public static KeyColumns ofInput(List<DataType> inputTypes, List<Integer> columns) {
@@ -27,7 +28,8 @@ public record KeyColumns(List<Integer> columns, List<DataType> keyTypes) {
     public ColumnVector[] computeKeys(Batch batch) {
         ColumnVector[] keys = new ColumnVector[columns.size()];
         for (int index = 0; index < keys.length; index++) {
-            keys[index] = ValueOrder.toKeyVector(keyTypes.get(index), batch.columns()[columns.get(index)], batch.rowCount());
+            keys[index] =
+                    ValueOrder.toKeyVector(keyTypes.get(index), batch.columns()[columns.get(index)], batch.rowCount());
         }
         return keys;
     }

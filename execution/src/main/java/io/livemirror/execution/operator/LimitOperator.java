@@ -1,14 +1,15 @@
 package io.livemirror.execution.operator;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.execution.scheduler.EarlyTermination;
 import io.livemirror.core.vector.KeyComparisons;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.scheduler.EarlyTermination;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Runs {@link Limit}, and stops its input once it has enough rows. */
 public final class LimitOperator {
     private final long offset;
@@ -16,7 +17,7 @@ public final class LimitOperator {
     private final KeyColumns tieColumns;
     private final AtomicLong seenRowCount = new AtomicLong();
     private final AtomicLong deliveredRowCount = new AtomicLong();
-private final EarlyTermination termination = new EarlyTermination();
+    private final EarlyTermination termination = new EarlyTermination();
     // With ties the input is ordered, so it has one sink.
     private ColumnVector @Nullable [] lastKeys;
 
@@ -61,13 +62,14 @@ private final EarlyTermination termination = new EarlyTermination();
             int startRow = Math.clamp(offset - firstIndex, 0, rowCount);
             int endRow = Math.clamp(endIndex - firstIndex, 0, rowCount);
             boolean mayHaveMoreTies = false;
-if (firstIndex + rowCount >= endIndex && !tieColumns.columns().isEmpty()) {
-endRow = findTieEnd(batch, endRow);
-mayHaveMoreTies = endRow == rowCount;
-}
+            if (firstIndex + rowCount >= endIndex && !tieColumns.columns().isEmpty()) {
+                endRow = findTieEnd(batch, endRow);
+                mayHaveMoreTies = endRow == rowCount;
+            }
             outputSelected(batch, Vectors.createRange(startRow, endRow - startRow), endRow - startRow);
-            // Termination interrupts the other threads, so it waits until they have delivered the rows that they counted.
-if (deliveredRowCount.addAndGet(endRow - startRow) >= endIndex - offset && !mayHaveMoreTies) {
+            // Termination interrupts the other threads, so it waits until they have delivered the rows that they
+            // counted.
+            if (deliveredRowCount.addAndGet(endRow - startRow) >= endIndex - offset && !mayHaveMoreTies) {
                 throw termination;
             }
         }

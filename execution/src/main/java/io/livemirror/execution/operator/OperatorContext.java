@@ -1,9 +1,9 @@
 package io.livemirror.execution.operator;
 
-import java.util.function.IntConsumer;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** What a running query offers to one operator. Thread-safe. */

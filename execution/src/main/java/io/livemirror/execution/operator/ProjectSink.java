@@ -7,6 +7,7 @@ import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import java.util.List;
+
 /** Outputs one column per expression. */
 public final class ProjectSink extends StreamingSink {
     private final Evaluator[] evaluators;

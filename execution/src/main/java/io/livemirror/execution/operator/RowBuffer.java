@@ -1,16 +1,17 @@
 package io.livemirror.execution.operator;
 
-import java.util.ArrayList;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.livemirror.execution.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.core.vector.VectorBuilder;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.SpillFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Materialized rows: in memory while the query's limit allows, and in a spill file beyond. Thread-safe. */
 public final class RowBuffer implements AutoCloseable {
     /** An operator holds up to this much without a reservation, so that small inputs never go to disk. */
@@ -46,9 +47,9 @@ public final class RowBuffer implements AutoCloseable {
             @Override
             public void accept(Batch batch) {
                 if (batch.rowCount() == 0) {
-return;
-}
-if (builder == null) {
+                    return;
+                }
+                if (builder == null) {
                     builder = new BatchBuilder(types, batch.rowCount());
                 }
                 builder.appendAll(batch);
@@ -92,8 +93,6 @@ if (builder == null) {
         return rowCount;
     }
 
-    
-
     public synchronized boolean isSpilled() {
         return spillFile != null;
     }
@@ -118,7 +117,8 @@ if (builder == null) {
             return readBatch(0);
         }
         int totalRowCount = Math.toIntExact(getRowCount());
-        List<Batch> parts = IntStream.range(0, batchCount).mapToObj(this::readBatch).toList();
+        List<Batch> parts =
+                IntStream.range(0, batchCount).mapToObj(this::readBatch).toList();
         ColumnVector[] columns = new ColumnVector[types.size()];
         context.runInParallel(columns.length, column -> {
             VectorBuilder builder = new VectorBuilder(types.get(column), totalRowCount);

@@ -2,6 +2,7 @@ package io.livemirror.execution.operator;
 
 import java.util.List;
 import java.util.function.Supplier;
+
 /** An operator's input, which pushes its rows when it is run. */
 @FunctionalInterface
 public interface RowProducer {

@@ -1,11 +1,12 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.vector.Batch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.livemirror.core.vector.Batch;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
+
 /**
  * Reuses sinks across several pipelines, so that a consumer has one state per thread rather than one per pipeline and
  * thread. Finishing a pooled sink returns it to the pool. Thread-safe.

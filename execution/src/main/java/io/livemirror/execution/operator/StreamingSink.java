@@ -3,6 +3,7 @@ package io.livemirror.execution.operator;
 import io.livemirror.core.vector.Batch;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+
 /** A sink that passes its output to the next sink of the same thread. */
 public abstract class StreamingSink implements BatchSink {
     protected final BatchSink output;

@@ -1,11 +1,12 @@
 package io.livemirror.execution.operator;
 
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.SetReturningCall;
 import java.util.Iterator;
 import java.util.stream.LongStream;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.expression.SetReturningCall;
+
 /** Runs {@link TableFunction}: outputs each input row with each row of a set-returning call. */
 public final class TableFunctionSink extends StreamingSink {
     private final SetReturningCall call;
@@ -27,7 +28,8 @@ public final class TableFunctionSink extends StreamingSink {
                 Batch result = results.next();
                 int count = result.rowCount();
                 if (hasOrdinality) {
-                    long[] ordinals = LongStream.range(nextOrdinal, nextOrdinal + count).toArray();
+                    long[] ordinals =
+                            LongStream.range(nextOrdinal, nextOrdinal + count).toArray();
                     result = result.appendColumns(new LongVector(ordinals, null));
                     nextOrdinal += count;
                 }

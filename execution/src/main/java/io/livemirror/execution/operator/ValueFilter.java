@@ -3,6 +3,7 @@ package io.livemirror.execution.operator;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.ValueOrder;
+
 /** The values that a {@link RuntimeFilter} accepts, whichever column it is applied to. */
 public interface ValueFilter {
     long getMinimum();

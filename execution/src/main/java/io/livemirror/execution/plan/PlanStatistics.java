@@ -7,8 +7,8 @@ import java.util.Map;
 public interface PlanStatistics {
     /** The name of the counter of output rows. */
     String ROW_COUNT = "Rows";
-/** The name of the counter of bytes written to spill files. */
-String SPILLED_BYTES = "Spilled bytes";
+    /** The name of the counter of bytes written to spill files. */
+    String SPILLED_BYTES = "Spilled bytes";
 
     /** Returns the counters of {@code node}, an instance from the submitted plan, by display name. */
     Map<String, Long> getCounters(PlanNode node);

@@ -15,7 +15,7 @@ final class ParallelLoop {
     private final QueryScheduler scheduler;
     private final QueryTask task;
     private final @Nullable ParallelLoop enclosingLoop = QueryThread.getCurrent().currentLoop;
-private final int itemCount;
+    private final int itemCount;
     private final Supplier<? extends LoopWorker> workerFactory;
     private final AtomicInteger nextItemIndex = new AtomicInteger();
     private final AtomicInteger runningHelperCount = new AtomicInteger();
@@ -50,14 +50,15 @@ private final int itemCount;
         // Helpers use the caller's buffers and pins, so they must end before it returns, even after a cancellation.
         task.waitIgnoringCancellation(() -> runningHelperCount.get() == 0);
         if (failure != null) {
-throw failure;
-}
-}
+            throw failure;
+        }
+    }
 
-/** Returns the failure of this loop or an enclosing one, which makes the remaining work of its items useless. */
-@Nullable RuntimeException findFailure() {
-return failure != null || enclosingLoop == null ? failure : enclosingLoop.findFailure();
-}
+    /** Returns the failure of this loop or an enclosing one, which makes the remaining work of its items useless. */
+    @Nullable
+    RuntimeException findFailure() {
+        return failure != null || enclosingLoop == null ? failure : enclosingLoop.findFailure();
+    }
 
     private synchronized boolean reserveHelper() {
         int helperLimit = Math.min(scheduler.getSlotCount(), itemCount) - 1;
@@ -86,10 +87,10 @@ return failure != null || enclosingLoop == null ? failure : enclosingLoop.findFa
     }
 
     private void processItems() {
-QueryThread thread = QueryThread.getCurrent();
-ParallelLoop previousLoop = thread.currentLoop;
-thread.currentLoop = this;
-try {
+        QueryThread thread = QueryThread.getCurrent();
+        ParallelLoop previousLoop = thread.currentLoop;
+        thread.currentLoop = this;
+        try {
             LoopWorker worker = null;
             while (true) {
                 // Yielding before taking an item leaves that item to the threads that still run.
@@ -107,20 +108,20 @@ try {
                 worker.finish();
             }
         } catch (RuntimeException e) {
-recordFailure(e);
-} catch (Error e) {
-recordFailure(QueryTask.convertFailure(e));
-} finally {
-thread.currentLoop = previousLoop;
-}
+            recordFailure(e);
+        } catch (Error e) {
+            recordFailure(QueryTask.convertFailure(e));
+        } finally {
+            thread.currentLoop = previousLoop;
+        }
     }
 
     private void recordFailure(RuntimeException cause) {
-synchronized (this) {
-if (failure == null) {
-failure = cause;
-}
-}
-task.signalWaiters();
+        synchronized (this) {
+            if (failure == null) {
+                failure = cause;
+            }
+        }
+        task.signalWaiters();
     }
 }

@@ -74,8 +74,8 @@ public final class QueryTask {
     }
 
     /** Throws if the task is cancelled, or if a loop that the calling thread works for has failed. */
-public void throwIfCancelled() {
-RuntimeException cause = findStopCause();
+    public void throwIfCancelled() {
+        RuntimeException cause = findStopCause();
         if (cause != null) {
             throw cause;
         }
@@ -145,11 +145,11 @@ RuntimeException cause = findStopCause();
     }
 
     private @Nullable RuntimeException findStopCause() {
-ParallelLoop loop = QueryThread.getCurrent().currentLoop;
-return cancellation != null || loop == null ? cancellation : loop.findFailure();
-}
+        ParallelLoop loop = QueryThread.getCurrent().currentLoop;
+        return cancellation != null || loop == null ? cancellation : loop.findFailure();
+    }
 
-void waitIgnoringCancellation(BooleanSupplier condition) {
+    void waitIgnoringCancellation(BooleanSupplier condition) {
         if (condition.getAsBoolean()) {
             return;
         }

@@ -15,8 +15,9 @@ final class QueryThread extends Thread {
 
     long sliceStartNanos;
     long accountedNanos;
-/** The innermost loop whose item this thread is processing. */
-@Nullable ParallelLoop currentLoop;
+    /** The innermost loop whose item this thread is processing. */
+    @Nullable
+    ParallelLoop currentLoop;
 
     private final QueryScheduler scheduler;
     private volatile @Nullable Request grant;

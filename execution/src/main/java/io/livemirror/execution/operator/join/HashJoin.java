@@ -1,26 +1,27 @@
 package io.livemirror.execution.operator.join;
 
-import java.util.ArrayList;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
-import io.livemirror.core.type.DataType;
-import io.livemirror.execution.plan.PlanNode.Join;
-import io.livemirror.execution.plan.JoinType;
 import io.livemirror.execution.operator.KeyColumns;
-import java.util.List;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.MorselSource;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.SinkPool;
-import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.execution.plan.PlanNode.Join;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
-import io.livemirror.core.vector.Vectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs {@link Join}. The right input becomes a {@link JoinTable} that the left one probes. If it does not fit the memory
  * limit, both inputs are partitioned on disk and each pair of partitions is joined in the same way.
@@ -39,7 +40,7 @@ public final class HashJoin implements AutoCloseable {
     private List<ColumnFilter> keyFilters = List.of();
 
     /** The condition of {@code node} has its parameters bound. */
-public HashJoin(Join node, OperatorContext context) {
+    public HashJoin(Join node, OperatorContext context) {
         this(new JoinDefinition(node), context, 0);
     }
 
@@ -114,12 +115,14 @@ public HashJoin(Join node, OperatorContext context) {
             return;
         }
         boolean[] buildMatches = definition.tracksRightMatches() ? new boolean[buildRowCount] : null;
-        left.produceRows(filters, () -> new ProbeSink(definition, builtTable, buildMatches, context, sinkFactory.get()));
+        left.produceRows(
+                filters, () -> new ProbeSink(definition, builtTable, buildMatches, context, sinkFactory.get()));
         if (buildMatches != null) {
             context.runPipeline(
                     MorselSource.ofReader(
                             Math.ceilDiv(buildRowCount, Batch.TARGET_ROW_COUNT),
-                            (index, sink) -> outputBuildRows(builtTable, buildMatches, index * Batch.TARGET_ROW_COUNT, sink)),
+                            (index, sink) ->
+                                    outputBuildRows(builtTable, buildMatches, index * Batch.TARGET_ROW_COUNT, sink)),
                     sinkFactory);
         }
     }
@@ -153,7 +156,8 @@ public HashJoin(Join node, OperatorContext context) {
 
     private SpilledPartitions createPartitions(List<DataType> types, KeyColumns keys) {
         int keyCount = definition.definiteKeyCount;
-        KeyColumns definiteKeys = new KeyColumns(keys.columns().subList(0, keyCount), keys.keyTypes().subList(0, keyCount));
+        KeyColumns definiteKeys = new KeyColumns(
+                keys.columns().subList(0, keyCount), keys.keyTypes().subList(0, keyCount));
         return new SpilledPartitions(types, definiteKeys, depth, context);
     }
 }

@@ -1,21 +1,22 @@
 package io.livemirror.execution.operator.join;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
-import java.util.Comparator;
-import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import io.livemirror.execution.plan.PlanNode.Join;
+import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.plan.JoinKey;
 import io.livemirror.execution.plan.JoinType;
-import io.livemirror.execution.operator.KeyColumns;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.core.type.PhysicalType;
+import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.core.type.ValueOrder;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** A join's plan node, resolved to what the threads of the build and the probe need. Immutable. */
 final class JoinDefinition {
     final JoinType type;
@@ -33,7 +34,7 @@ final class JoinDefinition {
     final int[] outputColumns;
 
     JoinDefinition(Join node) {
-condition = node.condition();
+        condition = node.condition();
         type = node.type();
         leftTypes = PlanNodes.getOutputTypes(node.left());
         rightTypes = PlanNodes.getOutputTypes(node.right());
@@ -113,13 +114,16 @@ condition = node.condition();
         ColumnVector[] columns = new ColumnVector[outputColumns.length];
         for (int index = 0; index < columns.length; index++) {
             int column = outputColumns[index];
-            columns[index] = column < leftTypes.size() ? leftColumns.apply(column) : rightColumns.apply(column - leftTypes.size());
+            columns[index] = column < leftTypes.size()
+                    ? leftColumns.apply(column)
+                    : rightColumns.apply(column - leftTypes.size());
         }
         return new Batch(columns, rowCount);
     }
 
     private boolean isNullAware(JoinKey key) {
-        return key.nullMode() == JoinKey.NullMode.UNKNOWN && (type == JoinType.MARK || type == JoinType.NULL_AWARE_ANTI);
+        return key.nullMode() == JoinKey.NullMode.UNKNOWN
+                && (type == JoinType.MARK || type == JoinType.NULL_AWARE_ANTI);
     }
 
     private static DataType findKeyType(DataType left, DataType right) {

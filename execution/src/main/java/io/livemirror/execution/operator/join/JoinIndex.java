@@ -1,9 +1,10 @@
 package io.livemirror.execution.operator.join;
 
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.execution.operator.OperatorContext;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Maps a 64-bit code, which is a key or a hash of keys, to the chain of build rows that have it. If the codes have an
  * exact {@link KeySet}, a code's slot is its rank in that bitmap: no collision, no comparison, and sequential access

@@ -1,20 +1,21 @@
 package io.livemirror.execution.operator.join;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
-import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
-import io.livemirror.execution.plan.JoinKey;
 import io.livemirror.core.vector.KeyHashes;
-import java.util.List;
 import io.livemirror.core.vector.LongVector;
-import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.operator.ValueFilter;
+import io.livemirror.execution.plan.JoinKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The rows of a join's build side in memory, and their indexes. Immutable, so threads and sources can share it. */
 final class JoinTable {
     /** Up to this size, text columns are output as dictionaries, which lets consumers work once per build row. */
@@ -94,7 +95,8 @@ final class JoinTable {
         }
         long[] codes = new long[rows.rowCount()];
         ColumnVector[] hashedKeys = Arrays.copyOf(keys, keyCount);
-        RowRanges.forEachRange(codes.length, context, (start, end) -> KeyHashes.hashRange(hashedKeys, start, end, codes));
+        RowRanges.forEachRange(
+                codes.length, context, (start, end) -> KeyHashes.hashRange(hashedKeys, start, end, codes));
         return codes;
     }
 }

@@ -1,15 +1,16 @@
 package io.livemirror.execution.operator.join;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.ValueFilter;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The keys of a join's build side: an exact bitmap if their range is narrow enough, and a Bloom filter otherwise. It
  * rejects probe rows before the hash table is touched, in the join itself or as a runtime filter in a scan.
@@ -24,7 +25,7 @@ public final class KeySet implements ValueFilter {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int SAMPLED_VALUE_COUNT = 1 << 18;
     private static final int HEADER_WORDS = 3;
-private static final int MAX_SENT_WORDS = 1 << 20;
+    private static final int MAX_SENT_WORDS = 1 << 20;
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final long minimum;
@@ -66,7 +67,8 @@ private static final int MAX_SENT_WORDS = 1 << 20;
                 && range < Math.clamp((long) MAX_EXACT_BITS_PER_KEY * count, ALWAYS_EXACT_RANGE, MAX_EXACT_RANGE);
         // An exact bitmap ends with a zero bit, to which all values outside the range are mapped.
         long bitCount = isExact ? range + 2 : (long) BLOOM_BITS_PER_KEY * count;
-        KeySet set = new KeySet(minimum.get(), maximum.get(), isExact, new long[(int) Math.ceilDiv(bitCount, Long.SIZE)]);
+        KeySet set =
+                new KeySet(minimum.get(), maximum.get(), isExact, new long[(int) Math.ceilDiv(bitCount, Long.SIZE)]);
         boolean isShared = RowRanges.isSplit(count);
         RowRanges.forEachRange(count, context, (start, end) -> set.addKeys(keys, excluded, start, end, isShared));
         return set;
@@ -75,7 +77,8 @@ private static final int MAX_SENT_WORDS = 1 << 20;
     /** Returns the set that {@link #toBatch} wrote. */
     public static KeySet fromBatch(Batch batch) {
         long[] values = ((LongVector) batch.columns()[0]).values();
-        return new KeySet(values[0], values[1], values[2] != 0, Arrays.copyOfRange(values, HEADER_WORDS, batch.rowCount()));
+        return new KeySet(
+                values[0], values[1], values[2] != 0, Arrays.copyOfRange(values, HEADER_WORDS, batch.rowCount()));
     }
 
     /** Returns the set as one bigint column, to be sent with a fragment. */
@@ -89,9 +92,9 @@ private static final int MAX_SENT_WORDS = 1 << 20;
     }
 
     /** Returns whether the set is small enough to be sent to other nodes. */
-public boolean isWorthSending() {
-return words.length <= MAX_SENT_WORDS;
-}
+    public boolean isWorthSending() {
+        return words.length <= MAX_SENT_WORDS;
+    }
 
     @Override
     public long getMinimum() {

@@ -1,20 +1,21 @@
 package io.livemirror.execution.operator.join;
 
-import java.util.Arrays;
 import io.livemirror.core.vector.Batch;
-import java.util.BitSet;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.KeyComparisons;
+import io.livemirror.core.vector.KeyHashes;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.expression.Expressions;
-import java.util.function.IntPredicate;
-import io.livemirror.core.vector.KeyComparisons;
-import io.livemirror.core.vector.KeyHashes;
-import io.livemirror.core.vector.LongVector;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Enumerates the matching pairs of one probe batch, at most a batch of them at a time. Each round takes some rows from
  * the chain of every probe row that still has one, so pairs are not in probe order. One thread uses it.
@@ -165,7 +166,9 @@ final class MatchFinder {
         ColumnVector[] columns = new ColumnVector[leftCount + definition.rightTypes.size()];
         // An evaluator may select from every column of its input, so the unused ones need the right length.
         Arrays.fill(columns, new LongVector(hashes, null));
-        for (int column = conditionColumns.nextSetBit(0); column >= 0; column = conditionColumns.nextSetBit(column + 1)) {
+        for (int column = conditionColumns.nextSetBit(0);
+                column >= 0;
+                column = conditionColumns.nextSetBit(column + 1)) {
             columns[column] = column < leftCount
                     ? batch.columns()[column].select(probeRows, pairCount)
                     : table.selectColumn(column - leftCount, buildRows, pairCount);

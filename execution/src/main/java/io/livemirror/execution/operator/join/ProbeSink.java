@@ -1,16 +1,17 @@
 package io.livemirror.execution.operator.join;
 
 import io.livemirror.core.vector.Batch;
-import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.core.vector.ColumnVector;
-import java.util.function.IntFunction;
-import io.livemirror.execution.plan.JoinType;
 import io.livemirror.core.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.StreamingSink;
-import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.plan.JoinType;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
 /** Joins one thread's left rows with a {@link JoinTable}. */
 final class ProbeSink extends StreamingSink {
     private final JoinDefinition definition;
@@ -116,7 +117,9 @@ final class ProbeSink extends StreamingSink {
         boolean isWholeBatch = pairCount == batch.rowCount() && !table.index.hasDuplicates();
         outputColumns(
                 pairCount,
-                column -> isWholeBatch ? batch.columns()[column] : batch.columns()[column].select(finder.probeRows, pairCount),
+                column -> isWholeBatch
+                        ? batch.columns()[column]
+                        : batch.columns()[column].select(finder.probeRows, pairCount),
                 column -> table.selectColumn(column, finder.buildRows, pairCount));
     }
 
@@ -125,7 +128,9 @@ final class ProbeSink extends StreamingSink {
         int count = selectFlaggedRows(flags, expectedFlag, 0, batch.rowCount(), rows);
         outputColumns(
                 count,
-                column -> count == batch.rowCount() ? batch.columns()[column] : batch.columns()[column].select(rows, count),
+                column -> count == batch.rowCount()
+                        ? batch.columns()[column]
+                        : batch.columns()[column].select(rows, count),
                 column -> Vectors.createNulls(definition.rightTypes.get(column), count));
     }
 
@@ -139,7 +144,8 @@ final class ProbeSink extends StreamingSink {
         outputColumns(marks.length, column -> batch.columns()[column], _ -> new LongVector(marks, nulls));
     }
 
-    private void outputColumns(int rowCount, IntFunction<ColumnVector> leftColumns, IntFunction<ColumnVector> rightColumns) {
+    private void outputColumns(
+            int rowCount, IntFunction<ColumnVector> leftColumns, IntFunction<ColumnVector> rightColumns) {
         if (rowCount > 0) {
             output.accept(definition.assembleOutput(rowCount, leftColumns, rightColumns));
         }

@@ -1,6 +1,7 @@
 package io.livemirror.execution.operator.join;
 
 import io.livemirror.execution.operator.OperatorContext;
+
 /** Splits a loop over the rows of a join's build side among threads. */
 final class RowRanges {
     private static final int RANGE_ROW_COUNT = 1 << 16;

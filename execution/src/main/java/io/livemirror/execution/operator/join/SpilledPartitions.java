@@ -1,18 +1,19 @@
 package io.livemirror.execution.operator.join;
 
-import java.util.ArrayList;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
-import io.livemirror.execution.operator.BatchSink;
-import java.util.Collections;
-import io.livemirror.core.type.DataType;
-import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.core.vector.KeyHashes;
-import java.util.List;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowProducer;
-import io.livemirror.execution.memory.SpillFile;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /** One input of a join, split by key hash into partitions of a spill file. Thread-safe. */
 final class SpilledPartitions implements AutoCloseable {
     static final int PARTITION_BITS = 5;

@@ -1,12 +1,13 @@
 package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.vector.Batch;
-import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.core.vector.KeyComparisons;
-import org.jspecify.annotations.Nullable;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.StreamingSink;
+import org.jspecify.annotations.Nullable;
+
 /** Outputs the first row of each run of equal keys in ordered input. */
 public final class DistinctOnSink extends StreamingSink {
     private final KeyColumns keyColumns;

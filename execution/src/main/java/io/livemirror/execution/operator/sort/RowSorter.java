@@ -1,12 +1,13 @@
 package io.livemirror.execution.operator.sort;
 
-import java.util.Arrays;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.OperatorContext;
+import java.util.Arrays;
+
 /**
  * A stable in-memory sort. It radix-sorts a 64-bit prefix of the first key, then each run of equal prefixes by the next
  * prefix or key, so that most rows never reach the comparator.

@@ -2,10 +2,11 @@ package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
-import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.core.vector.ColumnVector;
-import java.util.List;
+import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
+import java.util.List;
+
 /** Merges sorted runs with a binary heap of cursors. */
 final class RunMerger {
     private final SortOrder order;

@@ -1,24 +1,25 @@
 package io.livemirror.execution.operator.sort;
 
-import java.util.Arrays;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.execution.operator.BatchSink;
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.type.DataType;
-import java.util.stream.IntStream;
-import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;
-import java.util.List;
 import io.livemirror.core.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.operator.RowProducer;
-import io.livemirror.execution.plan.PlanNode.SetOperation;
-import io.livemirror.execution.plan.SortKey;
-import io.livemirror.execution.operator.StreamingSink;
-import java.util.function.Supplier;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.StreamingSink;
+import io.livemirror.execution.plan.PlanNode.SetOperation;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs INTERSECT and EXCEPT by sorting both inputs together, the right rows before the equal left ones. Each left row
  * then knows how many equal rows the right input has. The sort provides the spilling.

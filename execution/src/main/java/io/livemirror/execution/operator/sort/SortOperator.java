@@ -1,28 +1,29 @@
 package io.livemirror.execution.operator.sort;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
-import io.livemirror.execution.operator.BatchSink;
-import java.util.Collections;
-import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
-import java.util.List;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.MorselSource;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.core.type.PhysicalType;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
-import io.livemirror.execution.plan.SortKey;
-import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.StreamingSink;
-import java.util.function.Supplier;
 import io.livemirror.execution.operator.ValueFilter;
+import io.livemirror.execution.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An external merge sort with an optional row limit. Each thread sorts its own rows into runs, which go to disk when
  * memory is short, and one thread merges them. With a limit, a thread repeatedly cuts its rows down to that many and

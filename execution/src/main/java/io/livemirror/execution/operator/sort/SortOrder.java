@@ -1,15 +1,16 @@
 package io.livemirror.execution.operator.sort;
 
-import java.util.ArrayList;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.type.DataType;
-import io.livemirror.execution.operator.KeyColumns;
-import io.livemirror.core.vector.KeyComparisons;
-import java.util.List;
-import io.livemirror.execution.plan.SortKey;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.KeyComparisons;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * An order of rows. Sorting works on <em>extended</em> batches: the input columns, followed by the keys of those sort
  * columns whose representation does not compare as their type does.

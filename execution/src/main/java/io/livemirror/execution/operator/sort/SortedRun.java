@@ -1,14 +1,15 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.OperatorContext;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.execution.operator.BatchSink;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.List;
-import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.memory.SpillFile;
+
 /** A sequence of extended batches in sorted order. */
 record SortedRun(int batchCount, IntFunction<Batch> batchReader) {
     /** A merge holds one batch of each run, so they are smaller than usual. */

@@ -1,8 +1,9 @@
 package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.operator.ValueFilter;
+import io.livemirror.execution.plan.SortKey;
+
 /** The range of first-key values that can still be among the top N rows. All threads of a top-N narrow it. */
 final class TopNThreshold implements ValueFilter {
     private final SortKey key;

@@ -1,18 +1,19 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.execution.aggregate.Accumulator;
 import io.livemirror.execution.aggregate.Accumulators;
+import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
 import java.util.List;
-import io.livemirror.core.vector.LongVector;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.core.vector.VectorBuilder;
+
 /**
  * Aggregates each row's frame. Every distinct frame is a group of an ordinary accumulator. A narrow frame adds its rows
  * in order, which gives PostgreSQL's rounding. A wide one merges the nodes of a segment tree, so its cost is logarithmic.
@@ -23,7 +24,7 @@ final class FrameAggregator {
 
     private final AggregateCall call;
     private final Batch rows;
-private final List<DataType> types;
+    private final List<DataType> types;
     private final OperatorContext context;
     private final @Nullable LongVector filter;
     /** Level 0 is the arguments. An entry of each further level is the state of {@link #FAN_OUT} entries below. */
@@ -72,12 +73,16 @@ private final List<DataType> types;
     }
 
     FrameAggregator(AggregateCall call, Batch rows, List<DataType> types, OperatorContext context) {
-this.types = types;
+        this.types = types;
         this.call = call;
         this.rows = rows;
         this.context = context;
-        filter = call.filterColumn() == AggregateCall.NO_FILTER ? null : (LongVector) rows.columns()[call.filterColumn()];
-        ColumnVector[] arguments = call.argumentColumns().stream().map(column -> rows.columns()[column]).toArray(ColumnVector[]::new);
+        filter = call.filterColumn() == AggregateCall.NO_FILTER
+                ? null
+                : (LongVector) rows.columns()[call.filterColumn()];
+        ColumnVector[] arguments = call.argumentColumns().stream()
+                .map(column -> rows.columns()[column])
+                .toArray(ColumnVector[]::new);
         levels.add(new Level(new Batch(arguments, rows.rowCount()), false));
         accumulator = Accumulators.create(call, types, context.getEvaluationContext());
     }

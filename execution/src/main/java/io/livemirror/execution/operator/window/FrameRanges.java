@@ -1,18 +1,18 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.vector.LongVector;
-import java.util.Objects;
 import io.livemirror.execution.plan.SortKey;
-import io.livemirror.core.error.SqlState;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.execution.plan.WindowFrame;
 import io.livemirror.execution.plan.WindowFrame.Bound;
 import io.livemirror.execution.plan.WindowFrame.BoundKind;
+import java.util.Objects;
 
 /** The frame of each row of some {@link WindowRows}. An exclusion splits a frame into up to three ranges of rows. */
 final class FrameRanges {
@@ -53,7 +53,9 @@ final class FrameRanges {
 
     private int[] computeBoundaries(Bound bound, boolean isEnd, EvaluationContext context) {
         Expression expression = bound.value();
-        ColumnVector values = expression == null ? null : ExpressionCompiler.compile(expression, context).evaluate(rows.batch);
+        ColumnVector values = expression == null
+                ? null
+                : ExpressionCompiler.compile(expression, context).evaluate(rows.batch);
         int[] boundaries = new int[rows.batch.rowCount()];
         for (int row = 0; row < boundaries.length; row++) {
             boundaries[row] = switch (bound.kind()) {
@@ -82,7 +84,9 @@ final class FrameRanges {
         }
         WindowRows.Runs peers = rows.peerGroups;
         return peers.getRunStart(Math.clamp(
-                peers.getRunIndex(row) + distance, peers.getRunIndex(partitionStart), peers.getRunIndex(partitionEnd - 1) + 1));
+                peers.getRunIndex(row) + distance,
+                peers.getRunIndex(partitionStart),
+                peers.getRunIndex(partitionEnd - 1) + 1));
     }
 
     /** Returns the first row that sorts at the bound's value or, for an end, after it. */
@@ -98,7 +102,8 @@ final class FrameRanges {
         int ownOrder = compareWithBound(key, row, values, row);
         if (kind == BoundKind.PRECEDING ? ownOrder < 0 : ownOrder > 0) {
             throw new LivemirrorException(
-                    SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "invalid preceding or following size in window function");
+                    SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                    "invalid preceding or following size in window function");
         }
         int low = rows.partitions.getStart(row);
         int high = rows.partitions.getEnd(row);
@@ -137,6 +142,7 @@ final class FrameRanges {
 
     private static LivemirrorException createNullOffsetError(boolean isEnd) {
         return new LivemirrorException(
-                SqlState.NULL_VALUE_NOT_ALLOWED, "frame %s offset must not be null".formatted(isEnd ? "ending" : "starting"));
+                SqlState.NULL_VALUE_NOT_ALLOWED,
+                "frame %s offset must not be null".formatted(isEnd ? "ending" : "starting"));
     }
 }

@@ -1,16 +1,17 @@
 package io.livemirror.execution.operator.window;
 
-import io.livemirror.execution.plan.AggregateCall;
-import java.util.Arrays;
-import io.livemirror.core.vector.ColumnVector;
-import java.util.function.IntToLongFunction;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.plan.AggregateCall;
 import io.livemirror.execution.plan.WindowCall;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
 /** Evaluates one window call for all of some {@link WindowRows}. */
 final class WindowFunctions {
     private static final int NO_ROW = -1;
@@ -34,16 +35,19 @@ final class WindowFunctions {
         AggregateCall aggregate = call.aggregate();
         return aggregate == null
                 ? functions.evaluateFunction()
-                : new FrameAggregator(aggregate, rows.batch, rows.types, context).aggregateFrames(functions.computeFrames());
+                : new FrameAggregator(aggregate, rows.batch, rows.types, context)
+                        .aggregateFrames(functions.computeFrames());
     }
 
     private ColumnVector evaluateFunction() {
         return switch (call.functionName()) {
             case "row_number" -> computeLongs(row -> row - partitions.getStart(row) + 1L);
             case "rank" -> computeLongs(row -> peers.getStart(row) - partitions.getStart(row) + 1L);
-            case "dense_rank" -> computeLongs(row -> peers.getRunIndex(row) - peers.getRunIndex(partitions.getStart(row)) + 1L);
+            case "dense_rank" ->
+                computeLongs(row -> peers.getRunIndex(row) - peers.getRunIndex(partitions.getStart(row)) + 1L);
             case "percent_rank" ->
-                computeLongs(row -> divideToBits(peers.getStart(row) - partitions.getStart(row), Math.max(1, getPartitionSize(row) - 1)));
+                computeLongs(row -> divideToBits(
+                        peers.getStart(row) - partitions.getStart(row), Math.max(1, getPartitionSize(row) - 1)));
             case "cume_dist" ->
                 computeLongs(row -> divideToBits(peers.getEnd(row) - partitions.getStart(row), getPartitionSize(row)));
             case "ntile" -> computeTiles();
@@ -77,7 +81,8 @@ final class WindowFunctions {
 
     private ColumnVector computeShiftedValues(int direction) {
         int argumentCount = call.argumentColumns().size();
-        LongVector offsets = argumentCount > 1 ? (LongVector) getArgument(1) : Vectors.repeatLong(1, rows.batch.rowCount());
+        LongVector offsets =
+                argumentCount > 1 ? (LongVector) getArgument(1) : Vectors.repeatLong(1, rows.batch.rowCount());
         VectorBuilder results = new VectorBuilder(call.resultType(), rows.batch.rowCount());
         for (int row = 0; row < rows.batch.rowCount(); row++) {
             long target = row + direction * offsets.values()[row];
@@ -136,7 +141,8 @@ final class WindowFunctions {
 
     private long readPositive(LongVector values, int row, SqlState errorState) {
         if (values.values()[row] <= 0) {
-            throw new LivemirrorException(errorState, "argument of %s must be greater than zero".formatted(call.functionName()));
+            throw new LivemirrorException(
+                    errorState, "argument of %s must be greater than zero".formatted(call.functionName()));
         }
         return values.values()[row];
     }

@@ -1,24 +1,25 @@
 package io.livemirror.execution.operator.window;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
-import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.KeyComparisons;
-import java.util.List;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
-import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.operator.sort.SortOperator;
-import java.util.function.Supplier;
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.plan.PlanNode.Window;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
 /** Runs {@link Window}: sorts the input, then evaluates the calls on groups of whole partitions that fit in memory. */
 public final class WindowOperator {
     /** The partition, peer and frame indexes of a row, and its results. */
@@ -45,7 +46,8 @@ public final class WindowOperator {
     }
 
     private ColumnVector[] getPartitionKeys(Batch extended) {
-        return Arrays.copyOf(sort.getOrder().getKeyVectors(extended), node.partitionColumns().size());
+        return Arrays.copyOf(
+                sort.getOrder().getKeyVectors(extended), node.partitionColumns().size());
     }
 
     private final class PartitionSink implements BatchSink {
@@ -69,7 +71,8 @@ public final class WindowOperator {
             int[] rowIndexes = Vectors.createRange(0, batch.rowCount());
             rows.appendSelected(batch, rowIndexes, 0, lastPartitionStart);
             if (rows.getRowCount() > 0
-                    && !KeyComparisons.areRowsEqual(getPartitionKeys(rows.build()), rows.getRowCount() - 1, keys, lastRow)) {
+                    && !KeyComparisons.areRowsEqual(
+                            getPartitionKeys(rows.build()), rows.getRowCount() - 1, keys, lastRow)) {
                 outputPartitions();
             }
             rows.appendSelected(batch, rowIndexes, lastPartitionStart, batch.rowCount() - lastPartitionStart);
@@ -88,13 +91,18 @@ public final class WindowOperator {
             rows = new BatchBuilder(sort.getOrder().getExtendedTypes());
             Batch input = extended.keepLeadingColumns(inputTypes.size());
             WindowRows windowRows = new WindowRows(
-                    input, inputTypes, node.orderKeys(), getPartitionKeys(extended), sort.getOrder().getKeyVectors(extended));
+                    input,
+                    inputTypes,
+                    node.orderKeys(),
+                    getPartitionKeys(extended),
+                    sort.getOrder().getKeyVectors(extended));
             Batch result = input.appendColumns(node.calls().stream()
                     .map(call -> WindowFunctions.evaluateCall(call, windowRows, context))
                     .toArray(ColumnVector[]::new));
             for (int start = 0; start < result.rowCount(); start += Batch.TARGET_ROW_COUNT) {
                 int count = Math.min(Batch.TARGET_ROW_COUNT, result.rowCount() - start);
-                output.accept(count == result.rowCount() ? result : result.select(Vectors.createRange(start, count), count));
+                output.accept(
+                        count == result.rowCount() ? result : result.select(Vectors.createRange(start, count), count));
                 context.yieldToScheduler();
             }
         }

@@ -1,11 +1,12 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.KeyComparisons;
-import java.util.List;
 import io.livemirror.execution.plan.SortKey;
+import java.util.List;
+
 /** Whole, sorted partitions, with the boundaries of each row's partition and peer group. Ends are exclusive. */
 final class WindowRows {
     final Batch batch;
@@ -50,7 +51,12 @@ final class WindowRows {
         }
     }
 
-    WindowRows(Batch batch, List<DataType> types, List<SortKey> orderKeys, ColumnVector[] partitionKeys, ColumnVector[] allKeys) {
+    WindowRows(
+            Batch batch,
+            List<DataType> types,
+            List<SortKey> orderKeys,
+            ColumnVector[] partitionKeys,
+            ColumnVector[] allKeys) {
         this.batch = batch;
         this.types = types;
         this.orderKeys = orderKeys;
