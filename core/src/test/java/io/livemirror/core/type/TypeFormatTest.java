@@ -32,7 +32,11 @@ class TypeFormatTest {
     }
 
     static DataType parseType(String name) {
-        List<Integer> modifiers = Pattern.compile("-?\\d+").matcher(name).results().map(match -> Integer.valueOf(match.group())).toList();
+        List<Integer> modifiers = Pattern.compile("-?\\d+")
+                .matcher(name)
+                .results()
+                .map(match -> Integer.valueOf(match.group()))
+                .toList();
         return TypeNames.resolveType(name.replaceAll("\\(.*\\)", ""), modifiers);
     }
 
@@ -49,26 +53,62 @@ class TypeFormatTest {
     void matchesPostgres(String typeName, String input, String expectedText, String expectedHex) {
         DataType type = parseType(typeName);
         if (expectedText.startsWith("!")) {
-            assertThatThrownBy(() -> parseVector(type, input)).isInstanceOfSatisfying(LivemirrorException.class, failure -> assertThat("!" + failure.getSqlState().getCode()).isEqualTo(expectedText));
+            assertThatThrownBy(() -> parseVector(type, input))
+                    .isInstanceOfSatisfying(
+                            LivemirrorException.class,
+                            failure -> assertThat("!" + failure.getSqlState().getCode())
+                                    .isEqualTo(expectedText));
             return;
         }
         ColumnVector vector = parseVector(type, input);
         assertThat(new String(TextFormat.format(type, vector, 0, ZONE), UTF_8)).isEqualTo(expectedText);
-        assertThat(HexFormat.of().formatHex(BinaryFormat.format(type, vector, 0))).isEqualTo(expectedHex);
-        assertThat(TextFormat.formatObject(type, BinaryFormat.parseObject(type, HexFormat.of().parseHex(expectedHex)), ZONE)).isEqualTo(expectedText);
+        assertThat(HexFormat.of().formatHex(BinaryFormat.format(type, vector, 0)))
+                .isEqualTo(expectedHex);
+        assertThat(TextFormat.formatObject(
+                        type, BinaryFormat.parseObject(type, HexFormat.of().parseHex(expectedHex)), ZONE))
+                .isEqualTo(expectedText);
         if (type.kind().isColumnKind()) {
-            assertThat(vector instanceof LongVector longs ? ValueValidator.isValidLong(type, longs.values()[0]) : isValid(type, Values.copyBytes(vector, 0))).isTrue();
+            assertThat(
+                            vector instanceof LongVector longs
+                                    ? ValueValidator.isValidLong(type, longs.values()[0])
+                                    : isValid(type, Values.copyBytes(vector, 0)))
+                    .isTrue();
         }
     }
 
     @ParameterizedTest
-    @CsvSource({"text,6100", "text,c080", "text,eda080", "text,f4908080", "text,6161616161616161e6bc", "varchar(1),6162", "character(3),6120", "uuid,00", "interval,00", "numeric,01", "numeric,0100000001", "numeric,01ffff01", "'numeric(20,2)',01000001", "json,7b", "jsonb,5b312c325d"})
+    @CsvSource({
+        "text,6100",
+        "text,c080",
+        "text,eda080",
+        "text,f4908080",
+        "text,6161616161616161e6bc",
+        "varchar(1),6162",
+        "character(3),6120",
+        "uuid,00",
+        "interval,00",
+        "numeric,01",
+        "numeric,0100000001",
+        "numeric,01ffff01",
+        "'numeric(20,2)',01000001",
+        "json,7b",
+        "jsonb,5b312c325d"
+    })
     void rejectsBytesThatInputCannotProduce(String typeName, String hex) {
         assertThat(isValid(parseType(typeName), HexFormat.of().parseHex(hex))).isFalse();
     }
 
     @ParameterizedTest
-    @CsvSource({"boolean,2", "smallint,32768", "real,1", "'numeric(3,1)',-1000", "date,-2440589", "time,86400000001", "timestamp(3),1", "timestamptz,9223372036854775806"})
+    @CsvSource({
+        "boolean,2",
+        "smallint,32768",
+        "real,1",
+        "'numeric(3,1)',-1000",
+        "date,-2440589",
+        "time,86400000001",
+        "timestamp(3),1",
+        "timestamptz,9223372036854775806"
+    })
     void rejectsLongsThatInputCannotProduce(String typeName, long value) {
         assertThat(ValueValidator.isValidLong(parseType(typeName), value)).isFalse();
     }
@@ -81,17 +121,24 @@ class TypeFormatTest {
             for (int attempt = 0; attempt < 200; attempt++) {
                 StringBuilder text = new StringBuilder((String) recorded[1]);
                 byte[] binary = HexFormat.of().parseHex(recorded[3] + (random.nextBoolean() ? "" : "00"));
-                text.insert(random.nextInt(text.length() + 1), String.valueOf("0919 -+:.,/\\\"{[eTa".charAt(random.nextInt(18))).repeat(random.nextInt(8) == 0 ? 20 : 1));
+                text.insert(
+                        random.nextInt(text.length() + 1),
+                        String.valueOf("0919 -+:.,/\\\"{[eTa".charAt(random.nextInt(18)))
+                                .repeat(random.nextInt(8) == 0 ? 20 : 1));
                 text.deleteCharAt(random.nextInt(text.length()));
                 if (binary.length > 0) {
                     binary[random.nextInt(binary.length)] = (byte) random.nextInt();
                 }
                 isValid(type, binary);
-                for (Runnable parser : List.<Runnable>of(() -> TextFormat.format(type, parseVector(type, text.toString()), 0, ZONE), () -> BinaryFormat.parseObject(type, binary))) {
+                for (Runnable parser : List.<Runnable>of(
+                        () -> TextFormat.format(type, parseVector(type, text.toString()), 0, ZONE),
+                        () -> BinaryFormat.parseObject(type, binary))) {
                     try {
                         parser.run();
                     } catch (LivemirrorException failure) {
-                        assertThat(failure.getSqlState().getCode()).as("%s input %s", type, text).matches("22...|0A000");
+                        assertThat(failure.getSqlState().getCode())
+                                .as("%s input %s", type, text)
+                                .matches("22...|0A000");
                     }
                 }
             }
@@ -104,8 +151,10 @@ class TypeFormatTest {
         for (String name : List.of("bigint", "numeric(2,-2)", "character varying(3)[]", "interval(2)")) {
             DataType type = parseType(name);
             assertThat(type.formatName()).isEqualTo(name);
-            assertThat(mapper.readValue(mapper.writeValueAsString(type), DataType.class)).isEqualTo(type);
-            assertThat(DataType.findByOid(type.getOid(), type.getTypeModifier())).isEqualTo(type);
+            assertThat(mapper.readValue(mapper.writeValueAsString(type), DataType.class))
+                    .isEqualTo(type);
+            assertThat(DataType.findByOid(type.getOid(), type.getTypeModifier()))
+                    .isEqualTo(type);
         }
     }
 

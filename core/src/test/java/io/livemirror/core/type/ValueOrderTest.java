@@ -38,8 +38,12 @@ class ValueOrderTest {
                 int expected = Integer.signum(ranks.get(left) - ranks.get(right));
                 ColumnVector leftKey = ValueOrder.toKeyVector(type, values.get(left), 1);
                 ColumnVector rightKey = ValueOrder.toKeyVector(type, values.get(right), 1);
-                assertThat(Integer.signum(ValueOrder.compare(type, values.get(left), 0, values.get(right), 0))).as("values %d and %d", left, right).isEqualTo(expected);
-                assertThat(Integer.signum(ValueOrder.compare(keyType, leftKey, 0, rightKey, 0))).as("keys %d and %d", left, right).isEqualTo(expected);
+                assertThat(Integer.signum(ValueOrder.compare(type, values.get(left), 0, values.get(right), 0)))
+                        .as("values %d and %d", left, right)
+                        .isEqualTo(expected);
+                assertThat(Integer.signum(ValueOrder.compare(keyType, leftKey, 0, rightKey, 0)))
+                        .as("keys %d and %d", left, right)
+                        .isEqualTo(expected);
             }
         }
     }

@@ -28,7 +28,11 @@ class DifferentialTest {
                 TestCluster cluster = new TestCluster();
                 Connection postgres = server.connect();
                 Connection livemirror = cluster.connect(1)) {
-            SampleTables.createTables(postgres, livemirror, (sourceName, changeLog) -> cluster.ingest(sourceName, changeLog).requireSuccess());
+            SampleTables.createTables(
+                    postgres,
+                    livemirror,
+                    (sourceName, changeLog) ->
+                            cluster.ingest(sourceName, changeLog).requireSuccess());
             QueryComparer comparer = new QueryComparer(postgres, livemirror);
             for (long seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
                 QueryComparer.Comparison comparison = comparer.compareAnswers(GeneratedQuery.generateQuery(seed));
@@ -40,6 +44,8 @@ class DifferentialTest {
         }
         System.out.println("Verdicts of " + QUERY_COUNT + " queries: " + counts);
         assertThat(wrongAnswers).isEmpty();
-        assertThat(counts.get(Verdict.SAME_ROWS)).as("queries whose rows were compared").isGreaterThan(QUERY_COUNT * 3 / 4);
+        assertThat(counts.get(Verdict.SAME_ROWS))
+                .as("queries whose rows were compared")
+                .isGreaterThan(QUERY_COUNT * 3 / 4);
     }
 }

@@ -19,7 +19,10 @@ final class ExpressionGenerator {
             "temporal", List.of("date", "time", "timestamp", "timestamptz", "interval"));
     /** The types of text inside a literal, which takes no parentheses. */
     private static final Set<String> FRAGMENT_TYPES = Set.of("pattern");
-    private static final List<Template> TEMPLATES = SampleColumn.readLines("templates.txt").stream().flatMap(ExpressionGenerator::parseTemplates).toList();
+
+    private static final List<Template> TEMPLATES = SampleColumn.readLines("templates.txt").stream()
+            .flatMap(ExpressionGenerator::parseTemplates)
+            .toList();
 
     /** Which expressions are generated. */
     enum Mode {
@@ -50,7 +53,11 @@ final class ExpressionGenerator {
     }
 
     static List<Variable> listColumns(String alias) {
-        return Stream.concat(Stream.of(new Variable(alias + ".id", "int4")), SampleColumn.ALL.stream().map(column -> new Variable(alias + "." + column.formatColumnName(), column.name()))).toList();
+        return Stream.concat(
+                        Stream.of(new Variable(alias + ".id", "int4")),
+                        SampleColumn.ALL.stream()
+                                .map(column -> new Variable(alias + "." + column.formatColumnName(), column.name())))
+                .toList();
     }
 
     <T> T selectOne(List<T> choices) {
@@ -59,7 +66,9 @@ final class ExpressionGenerator {
 
     /** Replaces each {@code «a;b»} with one of its alternatives. */
     String expandChoices(String text) {
-        return CHOICE.matcher(text).replaceAll(choice -> Matcher.quoteReplacement(selectOne(List.of(choice.group(1).split(";", -1)))));
+        return CHOICE.matcher(text)
+                .replaceAll(choice -> Matcher.quoteReplacement(
+                        selectOne(List.of(choice.group(1).split(";", -1)))));
     }
 
     /** Returns a column type; in safe mode, one that has an order. */
@@ -70,7 +79,9 @@ final class ExpressionGenerator {
 
     /** Expands any template, each with the same probability. */
     String generateAny(List<Variable> scope, int depth) {
-        Template template = selectOne(TEMPLATES.stream().filter(candidate -> !FRAGMENT_TYPES.contains(candidate.type())).toList());
+        Template template = selectOne(TEMPLATES.stream()
+                .filter(candidate -> !FRAGMENT_TYPES.contains(candidate.type()))
+                .toList());
         return expandTemplate(template, selectType(), scope, depth);
     }
 
@@ -81,11 +92,13 @@ final class ExpressionGenerator {
             return generateLeaf(column, scope);
         }
         List<Template> templates = TEMPLATES.stream()
-                .filter(template -> template.type().equals(type) || (column != null && template.type().equals("T")))
+                .filter(template -> template.type().equals(type)
+                        || (column != null && template.type().equals("T")))
                 .filter(template -> template.isSafe() || (mode != Mode.SAFE && depth > 0))
                 .toList();
         if (FRAGMENT_TYPES.contains(type)) {
-            return expandTemplate(depth < -2 ? templates.getFirst() : selectOne(templates), type, scope, Math.min(depth, 0));
+            return expandTemplate(
+                    depth < -2 ? templates.getFirst() : selectOne(templates), type, scope, Math.min(depth, 0));
         }
         Template template = selectOne(templates);
         return "(" + expandTemplate(template, template.type().equals("T") ? type : selectType(), scope, depth) + ")";
@@ -100,11 +113,14 @@ final class ExpressionGenerator {
     }
 
     private String generateLeaf(SampleColumn column, List<Variable> scope) {
-        List<Variable> variables = scope.stream().filter(variable -> variable.type().equals(column.name())).toList();
+        List<Variable> variables = scope.stream()
+                .filter(variable -> variable.type().equals(column.name()))
+                .toList();
         if (!variables.isEmpty() && random.nextInt(4) > 0) {
             return selectOne(variables).sql();
         }
-        String value = selectOne(mode == Mode.SAFE || random.nextBoolean() ? column.ordinaryValues() : column.allValues());
+        String value =
+                selectOne(mode == Mode.SAFE || random.nextBoolean() ? column.ordinaryValues() : column.allValues());
         String literal = random.nextInt(25) == 0 ? "NULL" : SampleColumn.quoteText(value);
         return mode == Mode.MISTYPED && random.nextBoolean() ? literal : "(" + literal + "::" + column.sqlType() + ")";
     }

@@ -22,13 +22,19 @@ record GeneratedQuery(String sql, String timeZone, boolean isOrdered, boolean ha
             return new RelationalGenerator(random).generateStatement(timeZone);
         }
         boolean isMistyped = random.nextInt(4) == 0;
-        ExpressionGenerator generator = new ExpressionGenerator(random, isMistyped ? ExpressionGenerator.Mode.MISTYPED : ExpressionGenerator.Mode.TYPED);
+        ExpressionGenerator generator = new ExpressionGenerator(
+                random, isMistyped ? ExpressionGenerator.Mode.MISTYPED : ExpressionGenerator.Mode.TYPED);
         int depth = isMistyped || random.nextBoolean() ? 1 : 2;
         int firstId = 1 + random.nextInt(SampleTables.EDGE_ROW_COUNT);
         int rowCount = generator.selectOne(List.of(0, 1, 1, 4, SampleTables.EDGE_ROW_COUNT));
         String sql = rowCount == 0
                 ? "SELECT " + generator.generateAny(List.of(), depth)
-                : "SELECT id, %s FROM %s e WHERE id BETWEEN %d AND %d".formatted(generator.generateAny(ExpressionGenerator.listColumns("e"), depth), SampleTables.EDGE_TABLE, firstId - rowCount + 1, firstId);
+                : "SELECT id, %s FROM %s e WHERE id BETWEEN %d AND %d"
+                        .formatted(
+                                generator.generateAny(ExpressionGenerator.listColumns("e"), depth),
+                                SampleTables.EDGE_TABLE,
+                                firstId - rowCount + 1,
+                                firstId);
         return new GeneratedQuery(sql, timeZone, false, true, depth == 1 && rowCount <= 1);
     }
 }

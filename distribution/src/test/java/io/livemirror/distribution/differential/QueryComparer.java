@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 /** Runs generated queries on PostgreSQL and Livemirror, and classifies each pair of answers. */
 final class QueryComparer {
     private static final String UNSUPPORTED_STATE = "0A000";
-    private static final Pattern TRANSCENDENTAL_CALL = Pattern.compile("SELECT (id, )?(exp|ln|log|cbrt|a?sin|a?cos|a?tan|tanh|atan2|power)\\(.*|.* \\^ .*", Pattern.DOTALL);
+    private static final Pattern TRANSCENDENTAL_CALL = Pattern.compile(
+            "SELECT (id, )?(exp|ln|log|cbrt|a?sin|a?cos|a?tan|tanh|atan2|power)\\(.*|.* \\^ .*", Pattern.DOTALL);
 
     enum Verdict {
         SAME_ROWS,
@@ -51,7 +52,16 @@ final class QueryComparer {
         }
         QueryOutcome actual = QueryOutcome.runQuery(livemirror, query);
         Verdict verdict = classifyAnswers(query, expected, actual);
-        return new Comparison(verdict, verdict != Verdict.WRONG && verdict != Verdict.UNSUPPORTED ? "" : "%s; -- %s%n  expected %s%n  actual   %s".formatted(query.sql(), timeZone, describeOutcome(query, expected, actual), describeOutcome(query, actual, expected)));
+        return new Comparison(
+                verdict,
+                verdict != Verdict.WRONG && verdict != Verdict.UNSUPPORTED
+                        ? ""
+                        : "%s; -- %s%n  expected %s%n  actual   %s"
+                                .formatted(
+                                        query.sql(),
+                                        timeZone,
+                                        describeOutcome(query, expected, actual),
+                                        describeOutcome(query, actual, expected)));
     }
 
     private static Verdict classifyAnswers(GeneratedQuery query, QueryOutcome expected, QueryOutcome actual) {
@@ -60,25 +70,36 @@ final class QueryComparer {
         }
         if (expected.sqlState() == null && actual.sqlState() == null) {
             boolean isInexact = TRANSCENDENTAL_CALL.matcher(query.sql()).matches();
-            return expected.columns().equals(actual.columns()) && expected.normalizeRows(query, isInexact).equals(actual.normalizeRows(query, isInexact)) ? Verdict.SAME_ROWS : Verdict.WRONG;
+            return expected.columns().equals(actual.columns())
+                            && expected.normalizeRows(query, isInexact).equals(actual.normalizeRows(query, isInexact))
+                    ? Verdict.SAME_ROWS
+                    : Verdict.WRONG;
         }
         if (Objects.equals(expected.sqlState(), actual.sqlState())) {
             return Verdict.SAME_ERROR;
         }
-        return !query.hasOneErrorSite() && isDataException(expected) && isDataException(actual) ? Verdict.OTHER_DATA_EXCEPTION : Verdict.WRONG;
+        return !query.hasOneErrorSite() && isDataException(expected) && isDataException(actual)
+                ? Verdict.OTHER_DATA_EXCEPTION
+                : Verdict.WRONG;
     }
 
     private static boolean isDataException(QueryOutcome outcome) {
-        return outcome.sqlState() != null && (outcome.sqlState().startsWith("22") || outcome.sqlState().equals("54000"));
+        return outcome.sqlState() != null
+                && (outcome.sqlState().startsWith("22") || outcome.sqlState().equals("54000"));
     }
 
     /** Describes the error, or the first rows that {@code other} lacks. */
     private static String describeOutcome(GeneratedQuery query, QueryOutcome outcome, QueryOutcome other) {
         if (outcome.sqlState() != null) {
-            return outcome.sqlState() + " " + String.valueOf(outcome.message()).lines().findFirst().orElse("");
+            return outcome.sqlState() + " "
+                    + String.valueOf(outcome.message()).lines().findFirst().orElse("");
         }
         List<String> rows = new ArrayList<>(outcome.normalizeRows(query, false));
         other.normalizeRows(query, false).forEach(rows::remove);
-        return "%s, %d rows, only here: %s".formatted(outcome.columns(), outcome.rows().size(), rows.stream().limit(3).toList());
+        return "%s, %d rows, only here: %s"
+                .formatted(
+                        outcome.columns(),
+                        outcome.rows().size(),
+                        rows.stream().limit(3).toList());
     }
 }

@@ -16,7 +16,11 @@ import org.postgresql.core.Oid;
 import org.postgresql.jdbc.PgResultSet;
 
 /** A server's answer: each column's name and type OID with the rows as text, or an error. */
-record QueryOutcome(List<String> columns, List<List<String>> rows, @Nullable String sqlState, @Nullable String message) {
+record QueryOutcome(
+        List<String> columns,
+        List<List<String>> rows,
+        @Nullable String sqlState,
+        @Nullable String message) {
     /** Java's and the C library's transcendental functions may differ in the last digit. */
     private static final MathContext FLOATING_POINT_DIGITS = new MathContext(13);
 
@@ -50,15 +54,23 @@ record QueryOutcome(List<String> columns, List<List<String>> rows, @Nullable Str
 
     /** Returns the rows without the differences that {@code query} allows. */
     List<String> normalizeRows(GeneratedQuery query, boolean roundsFloatingPoint) {
-        Stream<String> texts = rows.stream().map(row -> IntStream.range(0, row.size()).mapToObj(index -> normalizeValue(row.get(index), columns.get(index), query, roundsFloatingPoint)).collect(Collectors.joining(" ")));
+        Stream<String> texts = rows.stream()
+                .map(row -> IntStream.range(0, row.size())
+                        .mapToObj(
+                                index -> normalizeValue(row.get(index), columns.get(index), query, roundsFloatingPoint))
+                        .collect(Collectors.joining(" ")));
         return (query.isOrdered() ? texts : texts.sorted()).toList();
     }
 
-    private static String normalizeValue(String value, String column, GeneratedQuery query, boolean roundsFloatingPoint) {
+    private static String normalizeValue(
+            String value, String column, GeneratedQuery query, boolean roundsFloatingPoint) {
         boolean isDouble = roundsFloatingPoint && column.endsWith(":" + Oid.FLOAT8);
-        if (!(isDouble || (!query.hasExactScale() && column.endsWith(":" + Oid.NUMERIC))) || !Character.isDigit(value.charAt(value.length() - 2))) {
+        if (!(isDouble || (!query.hasExactScale() && column.endsWith(":" + Oid.NUMERIC)))
+                || !Character.isDigit(value.charAt(value.length() - 2))) {
             return value;
         }
-        return new BigDecimal(value.replace("'", ""), isDouble ? FLOATING_POINT_DIGITS : MathContext.UNLIMITED).stripTrailingZeros().toString();
+        return new BigDecimal(value.replace("'", ""), isDouble ? FLOATING_POINT_DIGITS : MathContext.UNLIMITED)
+                .stripTrailingZeros()
+                .toString();
     }
 }

@@ -10,11 +10,15 @@ import java.util.Optional;
 
 /** A column of every sample table, from values.txt. Its {@code name} is also its type's name in templates.txt. */
 record SampleColumn(String name, String sqlType, List<String> ordinaryValues, List<String> allValues) {
-    static final List<SampleColumn> ALL = readLines("values.txt").stream().map(SampleColumn::parse).toList();
+    static final List<SampleColumn> ALL =
+            readLines("values.txt").stream().map(SampleColumn::parse).toList();
 
     static List<String> readLines(String resourceName) {
         try (InputStream input = SampleColumn.class.getResourceAsStream(resourceName)) {
-            return new String(input.readAllBytes(), UTF_8).lines().filter(line -> !line.startsWith("#")).toList();
+            return new String(input.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .toList();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -23,7 +27,11 @@ record SampleColumn(String name, String sqlType, List<String> ordinaryValues, Li
     private static SampleColumn parse(String line) {
         String[] parts = line.split(" \\|\\| ", -1);
         String[] header = parts[0].split(" ", 2);
-        return new SampleColumn(header[0], header[1], List.of(parts[1].split(" \\| ", -1)), List.of((parts[1] + " | " + parts[2]).split(" \\| ", -1)));
+        return new SampleColumn(
+                header[0],
+                header[1],
+                List.of(parts[1].split(" \\| ", -1)),
+                List.of((parts[1] + " | " + parts[2]).split(" \\| ", -1)));
     }
 
     static Optional<SampleColumn> findByName(String name) {

@@ -1,7 +1,7 @@
 package io.livemirror.distribution.differential;
 
-import io.livemirror.distribution.fixture.Sql;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.livemirror.distribution.fixture.Sql;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,7 +23,8 @@ final class SampleTables {
     static final String LARGE_TABLE = "large";
 
     static final List<String> SMALL_TABLES = List.of("alpha", "beta", "gamma", "vacant");
-    private static final Map<String, Integer> ROW_COUNTS = new TreeMap<>(Map.of(EDGE_TABLE, EDGE_ROW_COUNT, LARGE_TABLE, 7000, "alpha", 24, "beta", 15, "gamma", 6, "vacant", 0));
+    private static final Map<String, Integer> ROW_COUNTS = new TreeMap<>(
+            Map.of(EDGE_TABLE, EDGE_ROW_COUNT, LARGE_TABLE, 7000, "alpha", 24, "beta", 15, "gamma", 6, "vacant", 0));
     private static final int SOURCE_COUNT = 3;
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -34,10 +35,16 @@ final class SampleTables {
 
     private SampleTables() {}
 
-    static void createTables(Connection postgres, Connection livemirror, Ingester ingester) throws IOException, SQLException {
+    static void createTables(Connection postgres, Connection livemirror, Ingester ingester)
+            throws IOException, SQLException {
         Random random = new Random(1);
-        List<StringBuilder> changeLogs = Stream.generate(() -> new StringBuilder("{\"op\":\"begin\",\"sequence\":1,\"commit_timestamp\":1000000}\n")).limit(SOURCE_COUNT).toList();
-        String columns = SampleColumn.ALL.stream().map(column -> column.formatColumnName() + " " + column.sqlType()).collect(Collectors.joining(", "));
+        List<StringBuilder> changeLogs = Stream.generate(
+                        () -> new StringBuilder("{\"op\":\"begin\",\"sequence\":1,\"commit_timestamp\":1000000}\n"))
+                .limit(SOURCE_COUNT)
+                .toList();
+        String columns = SampleColumn.ALL.stream()
+                .map(column -> column.formatColumnName() + " " + column.sqlType())
+                .collect(Collectors.joining(", "));
         for (Map.Entry<String, Integer> table : ROW_COUNTS.entrySet()) {
             String name = table.getKey();
             String definition = "CREATE TABLE %s (id integer PRIMARY KEY, %s)".formatted(name, columns);
@@ -48,14 +55,19 @@ final class SampleTables {
                 StringBuilder changeLog = changeLogs.get(id % SOURCE_COUNT);
                 Map<String, String> row = generateRow(random, name, id);
                 if (id % 4 == 0) {
-                    appendChange(changeLog, Map.of("op", "insert", "table", name, "row", generateRow(random, name, -id)));
-                    appendChange(changeLog, Map.of("op", "update", "table", name, "key", Map.of("id", -id), "row", row));
+                    appendChange(
+                            changeLog, Map.of("op", "insert", "table", name, "row", generateRow(random, name, -id)));
+                    appendChange(
+                            changeLog, Map.of("op", "update", "table", name, "key", Map.of("id", -id), "row", row));
                 } else {
                     appendChange(changeLog, Map.of("op", "insert", "table", name, "row", row));
                 }
-                inserts.append(row.values().stream().map(value -> value == null ? "NULL" : SampleColumn.quoteText(value)).collect(Collectors.joining(", ", "INSERT INTO " + name + " VALUES (", ");")));
+                inserts.append(row.values().stream()
+                        .map(value -> value == null ? "NULL" : SampleColumn.quoteText(value))
+                        .collect(Collectors.joining(", ", "INSERT INTO " + name + " VALUES (", ");")));
             }
-            appendChange(changeLogs.getFirst(), Map.of("op", "insert", "table", name, "row", generateRow(random, name, 0)));
+            appendChange(
+                    changeLogs.getFirst(), Map.of("op", "insert", "table", name, "row", generateRow(random, name, 0)));
             appendChange(changeLogs.getFirst(), Map.of("op", "delete", "table", name, "key", Map.of("id", 0)));
             Sql.execute(postgres, inserts + "ANALYZE " + name);
         }
@@ -70,7 +82,9 @@ final class SampleTables {
         row.put("id", Integer.toString(id));
         for (SampleColumn column : SampleColumn.ALL) {
             List<String> values = tableName.equals(EDGE_TABLE) ? column.allValues() : column.ordinaryValues();
-            row.put(column.formatColumnName(), random.nextInt(7) == 0 ? null : values.get(random.nextInt(values.size())));
+            row.put(
+                    column.formatColumnName(),
+                    random.nextInt(7) == 0 ? null : values.get(random.nextInt(values.size())));
         }
         return row;
     }

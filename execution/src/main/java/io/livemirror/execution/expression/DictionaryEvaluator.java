@@ -15,7 +15,6 @@ import io.livemirror.execution.expression.Expression.IsNull;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expression.Parameter;
 import io.livemirror.execution.function.Casts;
-import io.livemirror.execution.function.FunctionDefinition;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -59,7 +58,7 @@ final class DictionaryEvaluator implements Evaluator {
             }
             return node instanceof Parameter
                     || node instanceof OuterReference
-                    || ExpressionProperties.hasVolatility(node, FunctionDefinition.Volatility.VOLATILE);
+                    || ExpressionProperties.isVolatileNode(node);
         });
         return hasOtherInput || inputs.isEmpty()
                 ? null

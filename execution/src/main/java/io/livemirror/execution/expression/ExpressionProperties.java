@@ -8,7 +8,6 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expression.Parameter;
 import io.livemirror.execution.function.Casts;
-import io.livemirror.execution.function.FunctionDefinition.Volatility;
 import java.util.Objects;
 
 /** What the value of an expression depends on, besides its input columns. */
@@ -17,7 +16,7 @@ public final class ExpressionProperties {
 
     /** Returns whether two evaluations on the same row can differ. */
     public static boolean isVolatile(Expression expression) {
-        return Expressions.containsNode(expression, node -> hasVolatility(node, Volatility.VOLATILE));
+        return Expressions.containsNode(expression, ExpressionProperties::isVolatileNode);
     }
 
     /** Returns whether the value depends only on the input columns: not on parameters, the session or its time zone. */
@@ -33,17 +32,12 @@ public final class ExpressionProperties {
     }
 
     private static boolean variesByRow(Expression node) {
-        return node instanceof ColumnReference
-                || node instanceof OuterReference
-                || hasVolatility(node, Volatility.VOLATILE);
+        return node instanceof ColumnReference || node instanceof OuterReference || isVolatileNode(node);
     }
 
     /** Returns whether {@code node} itself, whatever its children do, depends only on their values. */
     static boolean isImmutableNode(Expression node) {
-        if (node instanceof Parameter
-                || node instanceof OuterReference
-                || readsSession(node)
-                || hasVolatility(node, Volatility.VOLATILE)) {
+        if (node instanceof Parameter || node instanceof OuterReference || readsSession(node) || isVolatileNode(node)) {
             return false;
         }
         if (node instanceof ArrayComparison comparison) {
@@ -69,10 +63,12 @@ public final class ExpressionProperties {
                     && Casts.isRelativeTime(text);
             return isRelativeTime || (kind.isOidAlias() && kind != TypeKind.REGTYPE);
         }
-        return hasVolatility(node, Volatility.SESSION);
+        return node instanceof Call call
+                && CallResolver.findDefinition(call).volatility().readsSession();
     }
 
-    static boolean hasVolatility(Expression node, Volatility volatility) {
-        return node instanceof Call call && CallResolver.findDefinition(call).volatility() == volatility;
+    static boolean isVolatileNode(Expression node) {
+        return node instanceof Call call
+                && CallResolver.findDefinition(call).volatility().isVolatile();
     }
 }

@@ -23,7 +23,17 @@ public record FunctionDefinition(
         /** The session, which does not change during a statement. */
         SESSION,
         /** Each call may give a new result. */
-        VOLATILE
+        VOLATILE,
+        /** Each call may give a new result, or change the session. */
+        VOLATILE_SESSION;
+
+        public boolean isVolatile() {
+            return this == VOLATILE || this == VOLATILE_SESSION;
+        }
+
+        public boolean readsSession() {
+            return this == SESSION || this == VOLATILE_SESSION;
+        }
     }
 
     /** Produces the rows of a set-returning function. A row of several columns is an {@code Object[]}. */

@@ -58,13 +58,16 @@ public final class FunctionRegistry {
     }
 
     public void addSessionFunction(String signature, SessionFunction function) {
-        addDefinition(
-                signature,
-                Volatility.SESSION,
-                false,
-                RowKernels.fromRowFunction(
-                        arguments -> function.apply(arguments.getContext(), arguments.getValues()), false),
-                null);
+        addDefinition(signature, Volatility.SESSION, false, createFactory(function), null);
+    }
+
+    /** Adds a function that is never folded, and so runs once per row on the session's node. */
+    public void addVolatileSessionFunction(String signature, SessionFunction function) {
+        addDefinition(signature, Volatility.VOLATILE_SESSION, false, createFactory(function), null);
+    }
+
+    private static Kernel.Factory createFactory(SessionFunction function) {
+        return RowKernels.fromRowFunction(row -> function.apply(row.getContext(), row.getValues()), false);
     }
 
     /** Adds a function that gives null for any null argument. */

@@ -8,10 +8,13 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Lists of names from PostgreSQL 18's catalog. Each resource starts with the query that produced it. */
+/** PostgreSQL 18's function names, keywords and quoting. Each resource starts with the query that produced it. */
 public final class PostgresNames {
+    private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+
     private static final Set<String> FUNCTIONS = loadNames("postgres-functions.txt");
     private static final Set<String> KEYWORDS = loadNames("postgres-keywords.txt");
 
@@ -22,9 +25,14 @@ public final class PostgresNames {
         return FUNCTIONS.contains(name) || name.startsWith("pg_");
     }
 
-    /** Returns whether {@code quote_ident} quotes {@code name} because it is a keyword. */
-    static boolean isKeyword(String name) {
-        return KEYWORDS.contains(name);
+    public static String quoteIdentifier(String name) {
+        return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
+                ? name
+                : '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    public static String quoteLiteral(String text) {
+        return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
     }
 
     private static Set<String> loadNames(String resourceName) {

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of the clock, the settings and types, and those that quote values. */
 final class SystemFunctions {
-    private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
     private static final Pattern FORMAT_SPECIFIER =
             Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-*)(\\d{1,9}|\\*)?(.?))", Pattern.DOTALL);
 
@@ -42,13 +41,16 @@ final class SystemFunctions {
                 row -> Arrays.stream(row.getValues()).filter(Objects::nonNull).count());
         registry.addNullableFunction("greatest(any...) anyelement", row -> findExtreme(row, 1));
         registry.addNullableFunction("least(any...) anyelement", row -> findExtreme(row, -1));
-        registry.addFunction("quote_ident(text) text", row -> quoteIdentifier(row.getString(0)));
+        registry.addFunction("quote_ident(text) text", row -> PostgresNames.quoteIdentifier(row.getString(0)));
         for (String type : List.of("text", "anyelement")) {
             registry.addFunction(
-                    "quote_literal(" + type + ") text", row -> quoteLiteral(TextFunctions.castToText(row, 0)));
+                    "quote_literal(" + type + ") text",
+                    row -> PostgresNames.quoteLiteral(TextFunctions.castToText(row, 0)));
             registry.addNullableFunction(
                     "quote_nullable(" + type + ") text",
-                    row -> row.findValue(0) == null ? "NULL" : quoteLiteral(TextFunctions.castToText(row, 0)));
+                    row -> row.findValue(0) == null
+                            ? "NULL"
+                            : PostgresNames.quoteLiteral(TextFunctions.castToText(row, 0)));
         }
         registry.addNullableFunction("format(text) text", SystemFunctions::formatText);
         registry.addNullableFunction("format(text, any...) text", SystemFunctions::formatText);
@@ -101,16 +103,6 @@ final class SystemFunctions {
         return extreme;
     }
 
-    private static String quoteIdentifier(String name) {
-        return PLAIN_IDENTIFIER.matcher(name).matches() && !PostgresNames.isKeyword(name)
-                ? name
-                : '"' + name.replace("\"", "\"\"") + '"';
-    }
-
-    private static String quoteLiteral(String text) {
-        return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
-    }
-
     private static @Nullable String formatText(Arguments row) {
         if (row.findValue(0) == null) {
             return null;
@@ -151,6 +143,8 @@ final class SystemFunctions {
             return conversion.equals("L") ? "NULL" : "";
         }
         String text = row.formatValue(index);
-        return conversion.equals("s") ? text : conversion.equals("I") ? quoteIdentifier(text) : quoteLiteral(text);
+        return conversion.equals("s")
+                ? text
+                : conversion.equals("I") ? PostgresNames.quoteIdentifier(text) : PostgresNames.quoteLiteral(text);
     }
 }

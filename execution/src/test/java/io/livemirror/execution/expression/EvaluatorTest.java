@@ -55,38 +55,63 @@ class EvaluatorTest {
 
     private static List<Object> evaluate(Evaluator evaluator, DataType type, int rowCount, ColumnVector... columns) {
         ColumnVector result = evaluator.evaluate(new Batch(columns, rowCount));
-        return IntStream.range(0, rowCount).mapToObj(rowIndex -> Values.readNullable(type, result, rowIndex)).toList();
+        return IntStream.range(0, rowCount)
+                .mapToObj(rowIndex -> Values.readNullable(type, result, rowIndex))
+                .toList();
     }
 
     private static List<Object> evaluate(Expression expression, int rowCount, ColumnVector... columns) {
-        return evaluate(ExpressionCompiler.compile(expression, EvaluationContext.UTC), expression.type(), rowCount, columns);
+        return evaluate(
+                ExpressionCompiler.compile(expression, EvaluationContext.UTC), expression.type(), rowCount, columns);
     }
 
     private static DictionaryVector createDictionary(int[] codes, boolean[] nulls, String... entries) {
-        return new DictionaryVector(codes, nulls, Values.createBytesVector(entries, entries.length, null), entries.length);
+        return new DictionaryVector(
+                codes, nulls, Values.createBytesVector(entries, entries.length, null), entries.length);
     }
 
     @Test
     void scaledLongArithmeticEqualsDecimalArithmeticNearOverflow() {
         Random random = new Random(1);
-        Map<String, BinaryOperator<Numeric>> operators = new TreeMap<>(Map.of("+", Numeric::add, "-", Numeric::subtract, "*", Numeric::multiply));
+        Map<String, BinaryOperator<Numeric>> operators =
+                new TreeMap<>(Map.of("+", Numeric::add, "-", Numeric::subtract, "*", Numeric::multiply));
         for (int round = 0; round < 3000; round++) {
             LongVector[] columns = Stream.generate(() -> {
-                int shift = random.nextInt(Long.SIZE);
-                return new LongVector(LongStream.generate(() -> random.nextInt(200) == 0 ? LongVector.NUMERIC_NAN : random.nextLong() >> shift).limit(5).toArray(), null, random.nextInt(random.nextBoolean() ? 3 : 19));
-            }).limit(2).toArray(LongVector[]::new);
+                        int shift = random.nextInt(Long.SIZE);
+                        return new LongVector(
+                                LongStream.generate(() -> random.nextInt(200) == 0
+                                                ? LongVector.NUMERIC_NAN
+                                                : random.nextLong() >> shift)
+                                        .limit(5)
+                                        .toArray(),
+                                null,
+                                random.nextInt(random.nextBoolean() ? 3 : 19));
+                    })
+                    .limit(2)
+                    .toArray(LongVector[]::new);
             Expression left = new ColumnReference(0, DataType.NUMERIC);
             Expression right = new ColumnReference(1, DataType.NUMERIC);
-            operators.forEach((name, operator) -> assertThat(evaluate(apply(name, left, right), 5, columns)).isEqualTo(IntStream.range(0, 5).mapToObj(row -> operator.apply(Numeric.read(columns[0], row), Numeric.read(columns[1], row))).toList()));
-            assertThat(evaluate(apply("<", left, right), 5, columns)).isEqualTo(IntStream.range(0, 5).mapToObj(row -> Numeric.read(columns[0], row).compareTo(Numeric.read(columns[1], row)) < 0).toList());
+            operators.forEach((name, operator) -> assertThat(evaluate(apply(name, left, right), 5, columns))
+                    .isEqualTo(IntStream.range(0, 5)
+                            .mapToObj(
+                                    row -> operator.apply(Numeric.read(columns[0], row), Numeric.read(columns[1], row)))
+                            .toList()));
+            assertThat(evaluate(apply("<", left, right), 5, columns))
+                    .isEqualTo(IntStream.range(0, 5)
+                            .mapToObj(row -> Numeric.read(columns[0], row).compareTo(Numeric.read(columns[1], row)) < 0)
+                            .toList());
         }
     }
 
     @Test
     void discountedPriceStaysOnLongs() {
-        Expression price = apply("*", new ColumnReference(0, MONEY), apply("-", createNumber(1), new ColumnReference(1, MONEY)));
-        ColumnVector[] columns = {new LongVector(new long[] {10_494_950}, null, 2), new LongVector(new long[] {4}, null, 2)};
-        ColumnVector result = ExpressionCompiler.compile(ConstantFolder.foldImmutable(price), EvaluationContext.UTC).evaluate(new Batch(columns, 1));
+        Expression price =
+                apply("*", new ColumnReference(0, MONEY), apply("-", createNumber(1), new ColumnReference(1, MONEY)));
+        ColumnVector[] columns = {
+            new LongVector(new long[] {10_494_950}, null, 2), new LongVector(new long[] {4}, null, 2)
+        };
+        ColumnVector result = ExpressionCompiler.compile(ConstantFolder.foldImmutable(price), EvaluationContext.UTC)
+                .evaluate(new Batch(columns, 1));
         assertThat(result).isInstanceOf(LongVector.class);
         assertThat(Numeric.read(result, 0)).hasToString("100751.5200");
     }
@@ -95,7 +120,8 @@ class EvaluatorTest {
     void overflowFailsOnlyInRowsThatAreNotNull() {
         Expression sum = apply("+", FIRST_INTEGER, createNumber(1));
         long[] values = {Integer.MAX_VALUE, Integer.MAX_VALUE - 1};
-        assertThat(evaluate(sum, 2, new LongVector(values, new boolean[] {true, false}))).containsExactly(null, (long) Integer.MAX_VALUE);
+        assertThat(evaluate(sum, 2, new LongVector(values, new boolean[] {true, false})))
+                .containsExactly(null, (long) Integer.MAX_VALUE);
         assertThatThrownBy(() -> evaluate(sum, 2, new LongVector(values, null))).hasMessage("integer out of range");
     }
 
@@ -105,54 +131,85 @@ class EvaluatorTest {
         Expression quotient = apply("/", createNumber(10), FIRST_INTEGER);
         Expression isZero = apply("=", FIRST_INTEGER, createNumber(0));
         Expression isLarge = apply(">", quotient, createNumber(1));
-        assertThat(evaluate(ExpressionResolver.resolveCase(List.of(new When(isZero, createNumber(-1))), quotient), 4, divisors)).containsExactly(-1L, 2L, null, 0L);
-        assertThat(evaluate(new Coalesce(List.of(FIRST_INTEGER, quotient), DataType.INTEGER), 4, divisors)).containsExactly(0L, 5L, null, 20L);
+        assertThat(evaluate(
+                        ExpressionResolver.resolveCase(List.of(new When(isZero, createNumber(-1))), quotient),
+                        4,
+                        divisors))
+                .containsExactly(-1L, 2L, null, 0L);
+        assertThat(evaluate(new Coalesce(List.of(FIRST_INTEGER, quotient), DataType.INTEGER), 4, divisors))
+                .containsExactly(0L, 5L, null, 20L);
         assertThat(evaluate(new Or(List.of(isZero, isLarge)), 4, divisors)).containsExactly(true, true, null, false);
         int[] selection = new int[4];
-        int count = ExpressionCompiler.compile(new And(List.of(new Not(isZero), isLarge)), EvaluationContext.UTC).filter(new Batch(new ColumnVector[] {divisors}, 4), selection);
+        int count = ExpressionCompiler.compile(new And(List.of(new Not(isZero), isLarge)), EvaluationContext.UTC)
+                .filter(new Batch(new ColumnVector[] {divisors}, 4), selection);
         assertThat(Arrays.copyOf(selection, count)).containsExactly(1);
     }
 
     @Test
     void dictionaryResultsFollowNullsAndNewDictionaries() {
-        Expression expression = ExpressionResolver.resolveFunction("coalesce", List.of(ExpressionResolver.resolveFunction("upper", List.of(FIRST_TEXT)), Literal.ofText("none")));
+        Expression expression = ExpressionResolver.resolveFunction(
+                "coalesce",
+                List.of(ExpressionResolver.resolveFunction("upper", List.of(FIRST_TEXT)), Literal.ofText("none")));
         Evaluator evaluator = ExpressionCompiler.compile(expression, EvaluationContext.UTC);
         int[] codes = {1, 0, 0, 1};
-        assertThat(evaluate(evaluator, DataType.TEXT, 4, createDictionary(codes, new boolean[] {false, true, false, false}, "a", "é b"))).containsExactly("é B", "none", "A", "é B");
-        assertThat(evaluate(evaluator, DataType.TEXT, 4, createDictionary(codes, null, "x", "y"))).containsExactly("Y", "X", "X", "Y");
+        assertThat(evaluate(
+                        evaluator,
+                        DataType.TEXT,
+                        4,
+                        createDictionary(codes, new boolean[] {false, true, false, false}, "a", "é b")))
+                .containsExactly("é B", "none", "A", "é B");
+        assertThat(evaluate(evaluator, DataType.TEXT, 4, createDictionary(codes, null, "x", "y")))
+                .containsExactly("Y", "X", "X", "Y");
     }
 
     @Test
     void unusedDictionaryEntriesRaiseNoErrors() {
-        assertThat(evaluate(Coercions.castExplicitly(FIRST_TEXT, DataType.INTEGER), 4, createDictionary(new int[4], null, "7", "seven"))).containsOnly(7L);
+        assertThat(evaluate(
+                        Coercions.castExplicitly(FIRST_TEXT, DataType.INTEGER),
+                        4,
+                        createDictionary(new int[4], null, "7", "seven")))
+                .containsOnly(7L);
     }
 
     @Test
     void likeEqualsTheEquivalentRegularExpression() {
         Random random = new Random(1);
-        Object[] texts = Stream.generate(() -> generateText(random, "abé", 24)).limit(200).toArray();
+        Object[] texts = Stream.generate(() -> generateText(random, "abé", 24))
+                .limit(200)
+                .toArray();
         ColumnVector column = Values.createVector(DataType.TEXT, texts, texts.length);
         for (int round = 0; round < 500; round++) {
             String pattern = generateText(random, "aabé%%_", 8);
             Pattern regex = Pattern.compile(pattern.replace("_", ".").replace("%", ".*"));
-            assertThat(evaluate(apply("~~", FIRST_TEXT, Literal.ofText(pattern)), texts.length, column)).as(pattern).isEqualTo(Arrays.stream(texts).map(text -> regex.matcher((String) text).matches()).toList());
+            assertThat(evaluate(apply("~~", FIRST_TEXT, Literal.ofText(pattern)), texts.length, column))
+                    .as(pattern)
+                    .isEqualTo(Arrays.stream(texts)
+                            .map(text -> regex.matcher((String) text).matches())
+                            .toList());
         }
     }
 
     private static String generateText(Random random, String alphabet, int maxLength) {
-        return random.ints(random.nextInt(maxLength), 0, alphabet.length()).mapToObj(index -> alphabet.substring(index, index + 1)).collect(Collectors.joining());
+        return random.ints(random.nextInt(maxLength), 0, alphabet.length())
+                .mapToObj(index -> alphabet.substring(index, index + 1))
+                .collect(Collectors.joining());
     }
 
     @Test
     void nestedQuantifiersDoNotBacktrack() {
         ColumnVector column = Values.createVector(DataType.TEXT, new Object[] {"a".repeat(5000) + "!"}, 1);
-        assertThat(evaluate(apply("~", FIRST_TEXT, Literal.ofText("^(a+|aa)+$")), 1, column)).containsExactly(false);
+        assertThat(evaluate(apply("~", FIRST_TEXT, Literal.ofText("^(a+|aa)+$")), 1, column))
+                .containsExactly(false);
     }
 
     @Test
     void foldingLeavesOnlyWhatAnotherNodeCanEvaluate() throws IOException {
-        Expression cutoff = apply("-", ExpressionResolver.resolveFunction("now", List.of()), new Parameter(0, DataType.INTERVAL));
-        Expression predicate = new And(List.of(apply("<", new ColumnReference(0, DataType.TIMESTAMPTZ), cutoff), ExpressionResolver.resolveArrayComparison("=", new ColumnReference(1, DataType.TEXT), Literal.ofUnknown("{a,b}"), false)));
+        Expression cutoff =
+                apply("-", ExpressionResolver.resolveFunction("now", List.of()), new Parameter(0, DataType.INTERVAL));
+        Expression predicate = new And(List.of(
+                apply("<", new ColumnReference(0, DataType.TIMESTAMPTZ), cutoff),
+                ExpressionResolver.resolveArrayComparison(
+                        "=", new ColumnReference(1, DataType.TEXT), Literal.ofUnknown("{a,b}"), false)));
         EvaluationContext session = new EvaluationContext() {
             @Override
             public ZoneId getTimeZone() {
@@ -170,17 +227,35 @@ class EvaluatorTest {
             }
         };
         ObjectMapper mapper = new ObjectMapper();
-        assertThat(mapper.readValue(mapper.writeValueAsBytes(predicate), Expression.class)).isEqualTo(predicate);
+        assertThat(mapper.readValue(mapper.writeValueAsBytes(predicate), Expression.class))
+                .isEqualTo(predicate);
         assertThat(ExpressionProperties.isImmutable(predicate)).isFalse();
-        assertThat(ExpressionFormatter.format(ConstantFolder.fold(predicate, session), index -> "c" + index)).isEqualTo("((c0 < '1970-01-01 01:00:00+00') AND (c1 IN ('a', 'b')))");
+        assertThat(ExpressionFormatter.format(ConstantFolder.fold(predicate, session), index -> "c" + index))
+                .isEqualTo("((c0 < '1970-01-01 01:00:00+00') AND (c1 IN ('a', 'b')))");
     }
 
     @ParameterizedTest
-    @CsvSource({"+,int2,int8,bigint", "+,int4,float4,double precision", "/,int4,numeric,numeric", "-,date,date,integer", "-,date,timestamptz,interval", "||,varchar,int4,text", "||,int4[],int8,bigint[]", "+,unknown,unknown,42725", "=,text,int4,42883", "=,json,json,42883"})
+    @CsvSource({
+        "+,int2,int8,bigint",
+        "+,int4,float4,double precision",
+        "/,int4,numeric,numeric",
+        "-,date,date,integer",
+        "-,date,timestamptz,interval",
+        "||,varchar,int4,text",
+        "||,int4[],int8,bigint[]",
+        "+,unknown,unknown,42725",
+        "=,text,int4,42883",
+        "=,json,json,42883"
+    })
     void resolvesOperatorsAsPostgresDoes(String operator, String leftType, String rightType, String expected) {
         String actual;
         try {
-            actual = apply(operator, Literal.ofNull(TypeNames.resolveType(leftType, List.of())), Literal.ofNull(TypeNames.resolveType(rightType, List.of()))).type().formatName();
+            actual = apply(
+                            operator,
+                            Literal.ofNull(TypeNames.resolveType(leftType, List.of())),
+                            Literal.ofNull(TypeNames.resolveType(rightType, List.of())))
+                    .type()
+                    .formatName();
         } catch (LivemirrorException failure) {
             actual = failure.getSqlState().getCode();
         }
@@ -189,7 +264,9 @@ class EvaluatorTest {
 
     @Test
     void distinguishesUnsupportedFunctionsFromMissingOnes() {
-        assertThatThrownBy(() -> ExpressionResolver.resolveFunction("to_tsvector", List.of(FIRST_TEXT))).hasMessage("function to_tsvector is not supported");
-        assertThatThrownBy(() -> ExpressionResolver.resolveFunction("lowr", List.of(FIRST_TEXT))).hasMessage("function lowr(text) does not exist");
+        assertThatThrownBy(() -> ExpressionResolver.resolveFunction("to_tsvector", List.of(FIRST_TEXT)))
+                .hasMessage("function to_tsvector is not supported");
+        assertThatThrownBy(() -> ExpressionResolver.resolveFunction("lowr", List.of(FIRST_TEXT)))
+                .hasMessage("function lowr(text) does not exist");
     }
 }
