@@ -2,6 +2,7 @@ package io.livemirror.core.error;
 
 /** PostgreSQL's error codes. {@link #SNAPSHOT_TOO_OLD} is used only when the lag exceeds {@code max_staleness}. */
 public enum SqlState {
+    WARNING("01000"),
     CONNECTION_FAILURE("08006"),
     PROTOCOL_VIOLATION("08P01"),
     FEATURE_NOT_SUPPORTED("0A000"),
@@ -94,6 +95,7 @@ public enum SqlState {
     QUERY_CANCELED("57014"),
     ADMIN_SHUTDOWN("57P01"),
     CANNOT_CONNECT_NOW("57P03"),
+    IDLE_SESSION_TIMEOUT("57P05"),
     SYSTEM_ERROR("58000"),
     IO_ERROR("58030"),
     UNDEFINED_FILE("58P01"),

@@ -2,9 +2,8 @@ package io.livemirror.pgwire.protocol;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Utf8;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One message from a client, with a read position. Every read is checked against the length of the message. */
@@ -42,7 +41,7 @@ public final class FrontendMessage {
         for (int end = start; end < payload.limit(); end++) {
             if (payload.get(end) == 0) {
                 payload.position(end + 1);
-                return decodeText(payload.slice(start, end - start));
+                return Utf8.decodeText(payload.array(), start, end - start);
             }
         }
         throw createViolation("unterminated string");
@@ -61,15 +60,6 @@ public final class FrontendMessage {
     public void requireEnd() {
         if (payload.hasRemaining()) {
             throw createViolation(payload.remaining() + " bytes follow the last field");
-        }
-    }
-
-    public static String decodeText(ByteBuffer bytes) {
-        try {
-            return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
-        } catch (CharacterCodingException exception) {
-            throw new LivemirrorException(
-                    SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"", exception);
         }
     }
 

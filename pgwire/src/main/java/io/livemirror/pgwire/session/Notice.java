@@ -7,8 +7,4 @@ public record Notice(Severity severity, String sqlStateCode, String message) {
         NOTICE,
         WARNING
     }
-
-    public static Notice of(String message) {
-        return new Notice(Severity.NOTICE, "00000", message);
-    }
 }

@@ -1,0 +1,53 @@
+package io.livemirror.pgwire.protocol;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+
+/**
+ * Frames messages to a client. They are sent on {@link #flush}, or when 64 KiB have accumulated; a slow client then
+ * blocks the caller, which is the backpressure on its query.
+ */
+public final class MessageWriter {
+    private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
+
+    private final OutputStream output;
+    private final OutputBuffer buffer = new OutputBuffer();
+    private int completeLength;
+
+    public MessageWriter(OutputStream output) {
+        this.output = output;
+    }
+
+    /** Returns the buffer for the message's fields. A message that an error left unfinished is discarded. */
+    public OutputBuffer startMessage(char type) {
+        buffer.truncate(completeLength);
+        buffer.putByte(type);
+        buffer.putInt(0);
+        return buffer;
+    }
+
+    public void finishMessage() {
+        int lengthIndex = completeLength + 1;
+        buffer.setInt(lengthIndex, buffer.getLength() - lengthIndex);
+        completeLength = buffer.getLength();
+        if (completeLength >= FLUSH_THRESHOLD_BYTES) {
+            flush();
+        }
+    }
+
+    public void writeEmptyMessage(char type) {
+        startMessage(type);
+        finishMessage();
+    }
+
+    public void flush() {
+        buffer.truncate(completeLength);
+        completeLength = 0;
+        try {
+            buffer.transferTo(output);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.livemirror.pgwire.server;
+
+import com.ongres.scram.common.util.TlsServerEndpoint;
+import io.livemirror.pgwire.protocol.FrontendMessage;
+import io.livemirror.pgwire.protocol.MessageReader;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+
+/** A client's socket after the negotiation of TLS. */
+final class ClientSocket {
+    private static final int BUFFER_BYTES = 8192;
+
+    private final Socket socket;
+    private final BufferedInputStream input;
+    private final MessageReader reader;
+    private final ResponseEncoder responses;
+    private final ReentrantLock inputLock = new ReentrantLock();
+
+    ClientSocket(Socket socket) throws IOException {
+        this.socket = socket;
+        input = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);
+        reader = new MessageReader(input);
+        responses = new ResponseEncoder(socket.getOutputStream());
+    }
+
+    ResponseEncoder getResponses() {
+        return responses;
+    }
+
+    boolean usesTls() {
+        return socket instanceof SSLSocket;
+    }
+
+    /** Accepts an SSLRequest. Bytes that were sent in clear text after it stay in this object, and are discarded. */
+    ClientSocket startTls(SSLContext context) throws IOException {
+        socket.getOutputStream().write('S');
+        SSLSocket tlsSocket = (SSLSocket) context.getSocketFactory().createSocket(socket, null, true);
+        tlsSocket.startHandshake();
+        return new ClientSocket(tlsSocket);
+    }
+
+    void declineEncryption() throws IOException {
+        socket.getOutputStream().write('N');
+    }
+
+    /** Returns the data for SCRAM channel binding, or null without TLS or if the certificate's algorithm defines none. */
+    byte @Nullable [] findCertificateHash() {
+        if (!(socket instanceof SSLSocket tlsSocket)) {
+            return null;
+        }
+        try {
+            return TlsServerEndpoint.getChannelBindingHash(
+                    (X509Certificate) tlsSocket.getSession().getLocalCertificates()[0]);
+        } catch (GeneralSecurityException _) {
+            return null;
+        }
+    }
+
+    FrontendMessage readStartupMessage() throws IOException {
+        return reader.readStartupMessage();
+    }
+
+    /** Reads a message, and fails with {@link SocketTimeoutException} after {@code timeoutMillis} unless that is 0. */
+    FrontendMessage readMessage(int maxMessageBytes, int timeoutMillis) throws IOException {
+        inputLock.lock();
+        try {
+            socket.setSoTimeout(timeoutMillis);
+            return reader.readMessage(maxMessageBytes);
+        } finally {
+            inputLock.unlock();
+        }
+    }
+
+    /** Looks past the unread messages for the end of the stream, without consuming them. Any thread may call it. */
+    boolean isDisconnected() {
+        if (!inputLock.tryLock()) {
+            return false;
+        }
+        try {
+            input.mark(BUFFER_BYTES);
+            try {
+                socket.setSoTimeout(1);
+                return input.readNBytes(BUFFER_BYTES - 1).length < BUFFER_BYTES - 1;
+            } catch (SocketTimeoutException _) {
+                return false;
+            } finally {
+                input.reset();
+            }
+        } catch (IOException _) {
+            return true;
+        } finally {
+            inputLock.unlock();
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.livemirror.pgwire.system;
+
+import io.livemirror.core.time.Clock;
+import io.livemirror.pgwire.system.StatusMessage.Topic;
+import io.livemirror.sql.relation.TableStatistics;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The sizes of the tables over all sources, for the planner. They are collected only while queries ask for them, so an
+ * idle cluster sends nothing.
+ */
+public final class ClusterStatistics {
+    private static final long REFRESH_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** After an idle period the tables may have been loaded, and a plan for empty tables could be very slow. */
+    private static final long WAIT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long MAX_WAIT_MILLIS = 100;
+
+    private record TableSize(long rowCount, long fileBytes) {}
+
+    private record Sample(long timeNanos, Map<Integer, TableSize> sizesByTableId) {}
+
+    private final StatusExchange exchange;
+    private final Clock clock;
+    private volatile Sample sample;
+    private long refreshStartNanos;
+    private CompletableFuture<Boolean> refresh = CompletableFuture.completedFuture(true);
+
+    public ClusterStatistics(StatusExchange exchange, Clock clock) {
+        this.exchange = exchange;
+        this.clock = clock;
+        refreshStartNanos = clock.getMonotonicNanos() - WAIT_AGE_NANOS;
+        sample = new Sample(refreshStartNanos, Map.of());
+    }
+
+    public TableStatistics getStatistics(int tableId) {
+        return new TableStatistics(getSize(tableId).rowCount, Map.of());
+    }
+
+    public long getFileBytes(int tableId) {
+        return getSize(tableId).fileBytes;
+    }
+
+    private TableSize getSize(int tableId) {
+        long nowNanos = clock.getMonotonicNanos();
+        long ageNanos = nowNanos - sample.timeNanos;
+        if (ageNanos >= REFRESH_AGE_NANOS) {
+            CompletableFuture<Boolean> started = startRefresh(nowNanos);
+            if (ageNanos >= WAIT_AGE_NANOS) {
+                started.join();
+            }
+        }
+        return sample.sizesByTableId.getOrDefault(tableId, new TableSize(0, 0));
+    }
+
+    private synchronized CompletableFuture<Boolean> startRefresh(long nowNanos) {
+        if (nowNanos - refreshStartNanos >= REFRESH_AGE_NANOS) {
+            refreshStartNanos = nowNanos;
+            refresh = CompletableFuture.supplyAsync(this::collectSample, Thread::startVirtualThread)
+                    .completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return refresh;
+    }
+
+    private boolean collectSample() {
+        Map<Integer, TableSize> sizes = new HashMap<>();
+        for (SourceReplicas.Replica replica : SourceReplicas.selectReplicas(exchange.collectReports(Topic.STORES))
+                .values()) {
+            replica.tables()
+                    .forEach(table -> sizes.merge(
+                            table.tableId(),
+                            new TableSize(table.liveRowCount(), table.fileBytes()),
+                            (sum, size) ->
+                                    new TableSize(sum.rowCount + size.rowCount, sum.fileBytes + size.fileBytes)));
+        }
+        sample = new Sample(clock.getMonotonicNanos(), sizes);
+        return true;
+    }
+}

@@ -1,0 +1,39 @@
+package io.livemirror.sql.pgcatalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the catalog relations and functions need from the session of the statement. Called on query threads. */
+public interface CatalogSession {
+    /** A row of {@code pg_settings}. */
+    record SettingStatus(
+            String name, String value, String defaultValue, String typeName, boolean isReadOnly, String description) {}
+
+    DatabaseMetadata getMetadata();
+
+    String getCurrentRoleName();
+
+    String getSessionRoleName();
+
+    int getProcessId();
+
+    /** Returns the existing schemas of the search path, without the implicit pg_catalog. */
+    List<String> listSearchSchemas();
+
+    List<SettingStatus> listSettings();
+
+    /** Changes a setting, or resets it if {@code value} is null, and returns its new text. */
+    String changeSetting(String name, @Nullable String value, boolean isLocal);
+
+    /** Returns whether a role may read every column of a relation, or the one named {@code columnName}. */
+    boolean canSelect(String roleName, RelationMetadata relation, @Nullable String columnName);
+
+    /** Returns the recent number of live rows of a mirrored table, or 0 for another relation. */
+    long estimateRowCount(RelationMetadata relation);
+
+    /** Returns the recent size of a mirrored table's files, or 0 for another relation. */
+    long estimateByteCount(RelationMetadata relation);
+
+    /** Cancels the statement of a session on any node, or ends that session. Returns false if there is none. */
+    boolean signalSession(int processId, boolean terminatesSession);
+}

@@ -1,0 +1,108 @@
+package io.livemirror.sql.pgcatalog;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The schemas, relations and roles of one catalog version, with their OIDs. */
+public final class DatabaseMetadata {
+    public static final long DATABASE_OID = 16_384;
+
+    private static final Map<String, Long> FIXED_SCHEMA_OIDS = Map.of(
+            PgCatalog.SCHEMA_NAME,
+            PgCatalog.SCHEMA_OID,
+            "public",
+            2200L,
+            PgCatalog.INFORMATION_SCHEMA_NAME,
+            13_000L,
+            "system",
+            13_001L);
+    private static final long FIRST_HASHED_OID = 1L << 30;
+
+    /** A role. {@code settings} are {@code name=value} items. */
+    public record Role(long oid, String name, boolean isSuperuser, boolean canLogin, List<String> settings) {}
+
+    private final String databaseName;
+    private final Map<String, Long> schemaOids = new LinkedHashMap<>();
+    private final List<RelationMetadata> relations;
+    private final Map<Long, RelationMetadata> relationsByOid = new HashMap<>();
+    private final Map<List<String>, Long> classOidsByName = new HashMap<>();
+    private final List<Role> roles;
+    private final Role owner;
+
+    /** {@code roles} includes a superuser; the first one is shown as the owner of every object. */
+    public DatabaseMetadata(
+            String databaseName, List<String> schemaNames, List<RelationMetadata> relations, List<Role> roles) {
+        this.databaseName = databaseName;
+        this.relations = List.copyOf(relations);
+        this.roles = List.copyOf(roles);
+        this.owner = roles.stream().filter(Role::isSuperuser).findFirst().orElseThrow();
+        for (String name : schemaNames) {
+            // A schema has no id, so a hash keeps its OID the same on every node and across unrelated DDL.
+            long oid = FIXED_SCHEMA_OIDS.getOrDefault(
+                    name, FIRST_HASHED_OID + Math.floorMod(name.hashCode(), FIRST_HASHED_OID / 2));
+            while (schemaOids.containsValue(oid)) {
+                oid++;
+            }
+            schemaOids.put(name, oid);
+        }
+        for (RelationMetadata relation : relations) {
+            relationsByOid.put(relation.oid(), relation);
+            classOidsByName.put(List.of(relation.schemaName(), relation.name()), relation.oid());
+            if (relation.hasKey()) {
+                relationsByOid.put(relation.getIndexOid(), relation);
+                relationsByOid.put(relation.getConstraintOid(), relation);
+                classOidsByName.putIfAbsent(
+                        List.of(relation.schemaName(), relation.getKeyName()), relation.getIndexOid());
+            }
+        }
+    }
+
+    String getDatabaseName() {
+        return databaseName;
+    }
+
+    Role getOwner() {
+        return owner;
+    }
+
+    List<Role> getRoles() {
+        return roles;
+    }
+
+    List<String> getSchemaNames() {
+        return new ArrayList<>(schemaOids.keySet());
+    }
+
+    List<RelationMetadata> getRelations() {
+        return relations;
+    }
+
+    @Nullable
+    Long findSchemaOid(String name) {
+        return schemaOids.get(name);
+    }
+
+    /** Returns the relation that has {@code oid} itself, or whose index or constraint has it. */
+    @Nullable
+    RelationMetadata findRelation(long oid) {
+        return relationsByOid.get(oid);
+    }
+
+    /** Returns the OID of a table, a view or an index. */
+    @Nullable
+    Long findClassOid(String schemaName, String name) {
+        return classOidsByName.get(List.of(schemaName, name));
+    }
+
+    @Nullable
+    Role findRole(Object nameOrOid) {
+        return roles.stream()
+                .filter(role -> nameOrOid.equals(role.name) || nameOrOid.equals(role.oid))
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,83 @@
+package io.livemirror.sql.pgcatalog;
+
+import io.livemirror.core.type.DataType;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table or view as the catalog relations describe it. The {@value #OID_COUNT} OIDs from {@code oid} on belong to it.
+ *
+ * @param keyNumbers the 1-based numbers of the primary key's attributes; empty if there is no key
+ * @param viewText null unless the relation is a view
+ */
+public record RelationMetadata(
+        long oid,
+        String schemaName,
+        String name,
+        List<Attribute> attributes,
+        List<Integer> keyNumbers,
+        @Nullable String viewText) {
+    public static final int OID_COUNT = 4;
+
+    /** A column. {@code defaultText} is its default value in text format. */
+    public record Attribute(
+            String name,
+            DataType type,
+            boolean nullable,
+            @Nullable String defaultText) {
+        /** Returns the default as a SQL expression, or null. */
+        @Nullable
+        String formatDefault() {
+            if (defaultText == null) {
+                return null;
+            }
+            if (type.equals(DataType.BOOLEAN)) {
+                return defaultText.equals("t") ? "true" : "false";
+            }
+            return type.kind().getCategory() == 'N' && defaultText.matches("\\d+(\\.\\d+)?")
+                    ? defaultText
+                    : "'" + defaultText.replace("'", "''") + "'::" + TypeRows.formatType(type.removeModifiers());
+        }
+    }
+
+    boolean isView() {
+        return viewText != null;
+    }
+
+    boolean hasKey() {
+        return !keyNumbers.isEmpty();
+    }
+
+    long getIndexOid() {
+        return oid + 1;
+    }
+
+    long getConstraintOid() {
+        return oid + 2;
+    }
+
+    /** Returns the name of the primary key's index and constraint. */
+    String getKeyName() {
+        return name + "_pkey";
+    }
+
+    List<Attribute> getKeyAttributes() {
+        return keyNumbers.stream().map(number -> attributes.get(number - 1)).toList();
+    }
+
+    String formatKeyColumns() {
+        return getKeyAttributes().stream()
+                .map(attribute -> Identifiers.quoteName(attribute.name))
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    String formatIndexDefinition() {
+        return "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
+                .formatted(
+                        Identifiers.quoteName(getKeyName()),
+                        Identifiers.quoteName(schemaName),
+                        Identifiers.quoteName(name),
+                        formatKeyColumns());
+    }
+}

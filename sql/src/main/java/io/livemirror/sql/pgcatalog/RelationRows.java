@@ -1,0 +1,208 @@
+package io.livemirror.sql.pgcatalog;
+
+import io.livemirror.sql.pgcatalog.RelationMetadata.Attribute;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The rows of the pg_catalog relations that describe tables, views and primary keys. */
+final class RelationRows {
+    private static final long HEAP_METHOD_OID = 2;
+    private static final long BTREE_METHOD_OID = 403;
+
+    private final CatalogSession session;
+    private final DatabaseMetadata metadata;
+
+    RelationRows(CatalogSession session) {
+        this.session = session;
+        this.metadata = session.getMetadata();
+    }
+
+    static List<VirtualRow> listAccessMethods() {
+        return List.of(
+                new VirtualRow()
+                        .setValue("oid", HEAP_METHOD_OID)
+                        .setValue("amname", "heap")
+                        .setValue("amtype", "t"),
+                new VirtualRow()
+                        .setValue("oid", BTREE_METHOD_OID)
+                        .setValue("amname", "btree")
+                        .setValue("amtype", "i"));
+    }
+
+    List<VirtualRow> listClasses() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (RelationMetadata relation : metadata.getRelations()) {
+            rows.add(describeClass(
+                            relation,
+                            relation.oid(),
+                            relation.name(),
+                            relation.attributes().size())
+                    .setValue("relkind", relation.isView() ? "v" : "r")
+                    .setValue("relam", relation.isView() ? 0 : HEAP_METHOD_OID)
+                    .setValue("relhasindex", relation.hasKey())
+                    .setValue("relreplident", relation.hasKey() ? "d" : "n"));
+            if (relation.hasKey()) {
+                rows.add(describeClass(
+                                relation,
+                                relation.getIndexOid(),
+                                relation.getKeyName(),
+                                relation.keyNumbers().size())
+                        .setValue("relkind", "i")
+                        .setValue("relam", BTREE_METHOD_OID)
+                        .setValue("relreplident", "n"));
+            }
+        }
+        return rows;
+    }
+
+    List<VirtualRow> listAttributes() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (RelationMetadata relation : metadata.getRelations()) {
+            for (int index = 0; index < relation.attributes().size(); index++) {
+                Attribute attribute = relation.attributes().get(index);
+                rows.add(describeAttribute(relation.oid(), attribute, index + 1)
+                        .setValue("attnotnull", !attribute.nullable())
+                        .setValue("atthasdef", attribute.defaultText() != null));
+            }
+            List<Attribute> keyAttributes = relation.getKeyAttributes();
+            for (int index = 0; index < keyAttributes.size(); index++) {
+                rows.add(describeAttribute(relation.getIndexOid(), keyAttributes.get(index), index + 1));
+            }
+        }
+        return rows;
+    }
+
+    /** {@code adbin} holds the expression's text, which {@code pg_get_expr} returns unchanged. */
+    List<VirtualRow> listDefaults() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (RelationMetadata relation : metadata.getRelations()) {
+            for (int index = 0; index < relation.attributes().size(); index++) {
+                String expression = relation.attributes().get(index).formatDefault();
+                if (expression != null) {
+                    rows.add(new VirtualRow()
+                            .setValue("oid", rows.size() + 1)
+                            .setValue("adrelid", relation.oid())
+                            .setValue("adnum", index + 1)
+                            .setValue("adbin", expression));
+                }
+            }
+        }
+        return rows;
+    }
+
+    List<VirtualRow> listIndexes() {
+        return mapRelations(
+                RelationMetadata::hasKey,
+                table -> new VirtualRow()
+                        .setValue("indexrelid", table.getIndexOid())
+                        .setValue("indrelid", table.oid())
+                        .setValues(table.keyNumbers().size(), "indnatts", "indnkeyatts")
+                        .setValues(
+                                true,
+                                "indisunique",
+                                "indisprimary",
+                                "indimmediate",
+                                "indisvalid",
+                                "indisready",
+                                "indislive")
+                        .setValue("indkey", table.keyNumbers())
+                        .setValue(
+                                "indcollation",
+                                table.getKeyAttributes().stream()
+                                        .map(key -> TypeRows.getCollationOid(key.type()))
+                                        .toList())
+                        .setValues(Collections.nCopies(table.keyNumbers().size(), 0), "indclass", "indoption"));
+    }
+
+    List<VirtualRow> listIndexDefinitions() {
+        return mapRelations(
+                RelationMetadata::hasKey,
+                table -> new VirtualRow()
+                        .setValue("schemaname", table.schemaName())
+                        .setValue("tablename", table.name())
+                        .setValue("indexname", table.getKeyName())
+                        .setValue("indexdef", table.formatIndexDefinition()));
+    }
+
+    List<VirtualRow> listConstraints() {
+        return mapRelations(
+                RelationMetadata::hasKey,
+                table -> new VirtualRow()
+                        .setValue("oid", table.getConstraintOid())
+                        .setValue("conname", table.getKeyName())
+                        .setValue("connamespace", metadata.findSchemaOid(table.schemaName()))
+                        .setValue("contype", "p")
+                        .setValues(true, "conenforced", "convalidated", "conislocal", "connoinherit")
+                        .setValues(" ", "confupdtype", "confdeltype", "confmatchtype")
+                        .setValue("conrelid", table.oid())
+                        .setValue("conindid", table.getIndexOid())
+                        .setValue("conkey", table.keyNumbers()));
+    }
+
+    List<VirtualRow> listTables() {
+        return mapRelations(
+                relation -> !relation.isView(),
+                table -> new VirtualRow()
+                        .setValue("schemaname", table.schemaName())
+                        .setValue("tablename", table.name())
+                        .setValue("tableowner", metadata.getOwner().name())
+                        .setValue("hasindexes", table.hasKey())
+                        .setValues(false, "hasrules", "hastriggers", "rowsecurity"));
+    }
+
+    List<VirtualRow> listViews() {
+        return mapRelations(
+                RelationMetadata::isView,
+                view -> new VirtualRow()
+                        .setValue("schemaname", view.schemaName())
+                        .setValue("viewname", view.name())
+                        .setValue("viewowner", metadata.getOwner().name())
+                        .setValue("definition", view.viewText()));
+    }
+
+    List<VirtualRow> listTableStatistics() {
+        return mapRelations(
+                RelationMetadata::hasKey,
+                table -> new VirtualRow()
+                        .setValue("relid", table.oid())
+                        .setValue("schemaname", table.schemaName())
+                        .setValue("relname", table.name())
+                        .setValue("n_live_tup", session.estimateRowCount(table)));
+    }
+
+    private List<VirtualRow> mapRelations(
+            Predicate<RelationMetadata> filter, Function<RelationMetadata, VirtualRow> mapper) {
+        return metadata.getRelations().stream().filter(filter).map(mapper).toList();
+    }
+
+    private VirtualRow describeClass(RelationMetadata relation, long oid, String name, int attributeCount) {
+        return new VirtualRow()
+                .setValue("oid", oid)
+                .setValue("relname", name)
+                .setValue("relnamespace", metadata.findSchemaOid(relation.schemaName()))
+                .setValue("relowner", metadata.getOwner().oid())
+                .setValue("reltuples", relation.hasKey() ? (double) (float) session.estimateRowCount(relation) : -1.0)
+                .setValue("relpersistence", "p")
+                .setValue("relnatts", attributeCount)
+                .setValue("relispopulated", true);
+    }
+
+    private static VirtualRow describeAttribute(long relationOid, Attribute attribute, int number) {
+        return new VirtualRow()
+                .setValue("attrelid", relationOid)
+                .setValue("attname", attribute.name())
+                .setValue("atttypid", attribute.type().getOid())
+                .setValue("attlen", attribute.type().kind().getLength())
+                .setValue("attnum", number)
+                .setValue("atttypmod", attribute.type().getTypeModifier())
+                .setValue("attndims", attribute.type().elementKind() == null ? 0 : 1)
+                .setValue("attbyval", TypeRows.isPassedByValue(attribute.type()))
+                .setValue("attalign", "i")
+                .setValue("attstorage", TypeRows.getStorage(attribute.type()))
+                .setValue("attislocal", true)
+                .setValue("attcollation", TypeRows.getCollationOid(attribute.type()));
+    }
+}
