@@ -24,16 +24,14 @@ final class Ballot {
     /**
      * Starts a round.
      *
-     * @param memberIds the target members. A sole unconfirmed voter needs them too, as its old disk may predate them.
+     * @param memberIds the target members. Unanimity includes them, because an old disk may predate their joining.
      */
     Ballot(long electionId, boolean preVote, List<Integer> voterIds, List<Integer> memberIds) {
         this.electionId = electionId;
         this.preVote = preVote;
         this.voterIds = voterIds;
         unanimityIds = new HashSet<>(voterIds);
-        if (voterIds.size() == 1) {
-            unanimityIds.addAll(memberIds);
-        }
+        unanimityIds.addAll(memberIds);
     }
 
     void addVote(int nodeId, boolean granted, boolean confirmed, boolean blank) {

@@ -46,22 +46,28 @@ final class Elections {
             return;
         }
         group.forgetLeader();
-        if (forcedElection != null) {
-            boolean unopposed = ballot != null && !ballot.isRefused();
-            completeForcedElection(unopposed);
-            if (unopposed) {
-                group.enterTerm(log.getTerm() + 1, true);
-                group.becomeLeader(List.of(node.getNodeId()));
-                return;
-            }
+        if (forcedElection == null) {
+            startRound(true);
+        } else if (ballot == null && group.isMember()) {
+            // A response had a higher term, which ended the round.
+            startForcedRound();
+        } else if (ballot == null || ballot.isRefused()) {
+            completeForcedElection(false);
+        } else {
+            ballot = null;
+            completeForcedElection(true);
+            group.leadNewEpoch();
         }
-        startRound(true);
     }
 
     /** See {@link RaftGroup#forceLeadership}. */
     void forceElection(CompletableFuture<Boolean> result) {
         completeForcedElection(false);
         forcedElection = result;
+        startForcedRound();
+    }
+
+    private void startForcedRound() {
         startRound(true);
         setDeadline(3 * timeoutNanos);
     }
@@ -80,7 +86,11 @@ final class Elections {
                         preVote,
                         log.getVoterIds(),
                         group.getTarget().memberIds());
-        round.addVote(node.getNodeId(), true, group.isConfirmed(), log.isBlank());
+        round.addVote(
+                node.getNodeId(),
+                log.isCoveredBy(log.getLastTerm(), log.getLastIndex()),
+                group.isConfirmed(),
+                log.isBlank());
         if (!preVote) {
             group.enterTerm(log.getTerm() + 1, true);
         }
@@ -93,8 +103,7 @@ final class Elections {
 
     /** Answers a request, and enters the term of one that is not a PreVote. */
     void onVoteRequest(int senderId, Message.VoteRequest request) {
-        boolean granted = request.lastTerm() > log.getLastTerm()
-                || (request.lastTerm() == log.getLastTerm() && request.lastIndex() >= log.getLastIndex());
+        boolean granted = log.isCoveredBy(request.lastTerm(), request.lastIndex());
         boolean blank = log.isBlank();
         if (request.preVote()) {
             granted &= request.term() >= log.getTerm() && !hasLiveLeader();

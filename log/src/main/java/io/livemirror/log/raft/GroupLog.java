@@ -18,6 +18,11 @@ public final class GroupLog {
     private final WriteAheadLog wal;
     private long term;
     private boolean blank = true;
+
+    /** A committed entry that every candidate must have, if this member was ever removed. */
+    private long removalTerm;
+
+    private long removalIndex;
     private Snapshot snapshot;
     private EntryTable entries;
     private List<Integer> voterIds;
@@ -39,6 +44,8 @@ public final class GroupLog {
             ByteBuffer state = ByteBuffer.wrap(recovered.getState());
             term = state.getLong();
             blank = Fields.getBoolean(state);
+            removalTerm = state.getLong();
+            removalIndex = state.getLong();
             snapshot = Snapshot.decode(state);
         }
         entries = new EntryTable(snapshot.index() + 1);
@@ -118,6 +125,17 @@ public final class GroupLog {
         return index >= snapshot.index() && index <= getLastIndex() && getEntryTerm(index) == entryTerm;
     }
 
+    /** Returns whether a log that ends with this entry has every committed entry that this member has ever had. */
+    boolean isCoveredBy(long lastTerm, long lastIndex) {
+        return (lastTerm > getLastTerm() || (lastTerm == getLastTerm() && lastIndex >= getLastIndex()))
+                && (lastTerm > removalTerm || (lastTerm == removalTerm && lastIndex >= removalIndex));
+    }
+
+    /** Returns the voters that were in effect at {@code index}. */
+    List<Integer> findVotersAt(long index) {
+        return decodeVotersAt(findMembershipIndex(index));
+    }
+
     /** Returns the last index up to {@code index} whose term is at most {@code maximumTerm}, or the snapshot's. */
     long findLastPossibleMatch(long index, long maximumTerm) {
         long candidate = Math.min(index, getLastIndex());
@@ -156,7 +174,7 @@ public final class GroupLog {
 
     /** Replaces the committed entries up to {@code index} with a snapshot. */
     void compact(long index, byte[] data) {
-        snapshot = new Snapshot(index, getEntryTerm(index), decodeVotersAt(findMembershipIndex(index)), data);
+        snapshot = new Snapshot(index, getEntryTerm(index), findVotersAt(index), data);
         entries.removeThrough(index);
         evictedIndex = Math.max(evictedIndex, index);
         saveState(false);
@@ -171,6 +189,16 @@ public final class GroupLog {
         evictedIndex = snapshot.index();
         promiseRecordNumber = saveState(true);
         refreshMembership();
+    }
+
+    /**
+     * Discards the log of a removed member. It keeps the position of a committed entry, or its vote could elect a node
+     * with an old disk in a membership that no longer exists.
+     */
+    void discard(long committedTerm, long committedIndex) {
+        removalTerm = committedTerm;
+        removalIndex = committedIndex;
+        install(Snapshot.createEmpty(List.of()));
     }
 
     void onEntryDurable(WalRecord.Entry record, long position) {
@@ -207,10 +235,10 @@ public final class GroupLog {
     }
 
     private long saveState(boolean discardsEntries) {
-        ByteBuffer state = ByteBuffer.allocate(Long.BYTES + 1 + snapshot.getEncodedBytes());
+        ByteBuffer state = ByteBuffer.allocate(3 * Long.BYTES + 1 + snapshot.getEncodedBytes());
         state.putLong(term);
         Fields.putBoolean(state, blank);
-        snapshot.encode(state);
+        snapshot.encode(state.putLong(removalTerm).putLong(removalIndex));
         return wal.append(new WalRecord.State(groupId, state.array(), discardsEntries));
     }
 

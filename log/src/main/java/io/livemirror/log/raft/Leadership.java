@@ -110,16 +110,16 @@ final class Leadership {
 
     /** Returns the last entry of this term that a majority of confirmed voters has stored, or 0. */
     long computeCommitIndex() {
-        long[] indexes = new long[log.getVoterIds().size()];
-        int voterCount = 0;
-        indexes[voterCount++] = log.getDurableIndex();
-        for (FollowerProgress follower : followers) {
-            if (isVoter(follower) && follower.hasFlag(MemberFlags.CONFIRMED)) {
-                indexes[voterCount++] = follower.matchIndex;
+        List<Integer> voterIds = log.getVoterIds();
+        long index = computeQuorumIndex(voterIds);
+        if (index >= log.getMembershipIndex() && group.getCommitIndex() < log.getMembershipIndex()) {
+            // Two of the previous voters must store a change, so that one of them knows of it if the other loses its
+            // disk. A majority of the new voters includes two, except when the change is from two voters to three.
+            List<Integer> previousIds = log.findVotersAt(group.getCommitIndex());
+            if (previousIds.size() == 2 && voterIds.size() == 3 && voterIds.containsAll(previousIds)) {
+                index = Math.min(index, computeQuorumIndex(previousIds));
             }
         }
-        Arrays.sort(indexes);
-        long index = indexes[indexes.length - computeMajority()];
         return index >= firstIndex ? index : 0;
     }
 
@@ -144,7 +144,7 @@ final class Leadership {
                     && follower.hasFlag(MemberFlags.CONFIRMED)
                     && follower.matchIndex >= previousTickCommitIndex;
             follower.currentTickCount = current ? Math.min(follower.currentTickCount + 1, Short.MAX_VALUE) : 0;
-            reachableVoterCount += isVoter(follower) && silenceNanos < 2 * timeoutNanos ? 1 : 0;
+            reachableVoterCount += isVoter(follower) && silenceNanos < timeoutNanos * 5 / 4 ? 1 : 0;
         }
         if (commitIndex > previousTickCommitIndex || commitIndex == log.getLastIndex()) {
             commitProgressNanos = nowNanos;
@@ -160,6 +160,21 @@ final class Leadership {
         boolean stuck =
                 node.isDiskStalled() && nowNanos - commitProgressNanos > 2 * timeoutNanos && !followers.isEmpty();
         return reachableVoterCount >= computeMajority() && !stuck;
+    }
+
+    private long computeQuorumIndex(List<Integer> voterIds) {
+        long[] indexes = new long[voterIds.size()];
+        int voterCount = 0;
+        if (voterIds.contains(node.getNodeId())) {
+            indexes[voterCount++] = log.getDurableIndex();
+        }
+        for (FollowerProgress follower : followers) {
+            if (voterIds.contains(follower.nodeId) && follower.hasFlag(MemberFlags.CONFIRMED)) {
+                indexes[voterCount++] = follower.matchIndex;
+            }
+        }
+        Arrays.sort(indexes);
+        return indexes[(indexes.length - 1) / 2];
     }
 
     private void appendMembership(List<Integer> voterIds) {

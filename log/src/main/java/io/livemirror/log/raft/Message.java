@@ -64,6 +64,6 @@ sealed interface Message {
     /** Tells a follower that has the leader's whole log to start an election now. */
     record TakeLeadership(int groupId, long term) implements Message {}
 
-    /** Tells a node that it is no member in the leader's committed log, which ends at {@code lastIndex}. */
-    record Remove(int groupId, long term, long lastIndex) implements Message {}
+    /** Tells a node that it is no member in the leader's log, which is committed up to {@code commitIndex} in its term. */
+    record Remove(int groupId, long term, long commitIndex) implements Message {}
 }

@@ -72,7 +72,7 @@ final class MessageCodec {
                 Fields.putBoolean(target, result.blank());
             }
             case Message.TakeLeadership _ -> target.put(TAKE_LEADERSHIP);
-            case Message.Remove remove -> target.put(REMOVE).putLong(remove.lastIndex());
+            case Message.Remove remove -> target.put(REMOVE).putLong(remove.commitIndex());
         }
     }
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * listener, which may append entries, and sends its messages.
  */
 public final class RaftGroup {
+    /** The high bits of a term count forced elections. */
+    private static final int EPOCH_SHIFT = 32;
+
     private final int groupId;
     private final ReplicatedLog node;
     private final GroupLog log;
@@ -96,7 +99,7 @@ public final class RaftGroup {
         return log.getTerm();
     }
 
-    /** Returns the last entry known to be committed. It decreases only when this member is removed. */
+    /** Returns the last entry known to be committed. It decreases only when this member discards its log. */
     public long getCommitIndex() {
         return commitIndex;
     }
@@ -202,7 +205,7 @@ public final class RaftGroup {
         markChanged();
         if (message instanceof Message.VoteRequest request) {
             if (leadership != null && leadership.hasRemoved(senderId)) {
-                send(senderId, new Message.Remove(groupId, getTerm(), log.getLastIndex()));
+                send(senderId, new Message.Remove(groupId, getTerm(), commitIndex));
             }
             elections.onVoteRequest(senderId, request);
             return;
@@ -302,8 +305,18 @@ public final class RaftGroup {
         resign();
         forgetLeader();
         following = null;
+        boolean entersEpoch = term >>> EPOCH_SHIFT > getTerm() >>> EPOCH_SHIFT;
         log.setTerm(term, votes);
         elections.discardBallot();
+        if (entersEpoch) {
+            // A forced leader may lack entries that this member has committed.
+            discardLog(term >>> EPOCH_SHIFT << EPOCH_SHIFT, 0);
+        }
+    }
+
+    void leadNewEpoch() {
+        log.setTerm(((getTerm() >>> EPOCH_SHIFT) + 1) << EPOCH_SHIFT, true);
+        becomeLeader(List.of(node.getNodeId()));
     }
 
     void becomeLeader(List<Integer> voterIds) {
@@ -363,18 +376,23 @@ public final class RaftGroup {
         caughtUp |= confirmed && commitIndex >= append.commitIndex() && log.getEntryTerm(commitIndex) == getTerm();
     }
 
-    /** Keeps only the term, so that this node can never take part in starting the group again from an empty log. */
     private void onRemove(Message.Remove remove) {
-        boolean obsolete = log.getLastTerm() == remove.term() && log.getLastIndex() > remove.lastIndex();
+        boolean obsolete = log.getLastTerm() == remove.term() && log.getLastIndex() > remove.commitIndex();
         if (!obsolete && isMember() && !target.memberIds().contains(node.getNodeId())) {
-            log.install(Snapshot.createEmpty(List.of()));
-            following = null;
-            confirmed = false;
-            incarnation = node.getRandom().nextLong() | 1;
-            commitIndex = 0;
-            caughtUp = false;
-            elections.discardBallot();
+            discardLog(remove.term(), remove.commitIndex());
         }
+    }
+
+    private void discardLog(long committedTerm, long committedIndex) {
+        log.discard(committedTerm, committedIndex);
+        following = null;
+        confirmed = false;
+        incarnation = node.getRandom().nextLong() | 1;
+        commitIndex = 0;
+        caughtUp = false;
+        elections.discardBallot();
+        // The application must see the empty log before later messages of this cycle refill it.
+        listener.run();
     }
 
     private void relocateEntries() {

@@ -39,7 +39,7 @@ class BallotTest {
     }
 
     @Test
-    void soleUnconfirmedVoterRequiresTheTargetMembers() {
+    void unanimityIncludesTheTargetMembers() {
         Ballot grown = new Ballot(1, false, List.of(1), List.of(1, 2));
         grown.addVote(1, true, false, false);
         assertThat(grown.isWon(true)).isFalse();
