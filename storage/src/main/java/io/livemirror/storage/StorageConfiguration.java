@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param maxFileRowCount the most rows that a merge puts in one row group
  * @param indexRunRowCount how many recent keys a table keeps in memory before they are written to an index run
  * @param historyWindow how long deletion timestamps are kept below the horizon, for the aggregate cache
+ * @param keyHashBits the width of hashed key codes. It is part of the stored format; only tests change it.
  */
 public record StorageConfiguration(
         Path spillDirectory,
@@ -20,7 +21,8 @@ public record StorageConfiguration(
         int maxBufferRowCount,
         int maxFileRowCount,
         int indexRunRowCount,
-        Duration historyWindow) {
+        Duration historyWindow,
+        int keyHashBits) {
     public StorageConfiguration {
         if (Integer.bitCount(maxBufferRowCount) != 1) {
             throw new IllegalArgumentException(
@@ -29,7 +31,9 @@ public record StorageConfiguration(
     }
 
     public static StorageConfiguration createDefault(Path spillDirectory, long memoryLimitBytes) {
+        // A hundred busy tables then keep their recent keys in about a third of the budget.
+        int indexRunRowCount = Math.clamp(memoryLimitBytes >> 14, 1 << 14, 1 << 20);
         return new StorageConfiguration(
-                spillDirectory, memoryLimitBytes, 1 << 15, 1 << 19, 1 << 17, Duration.ofSeconds(3));
+                spillDirectory, memoryLimitBytes, 1 << 15, 1 << 19, indexRunRowCount, Duration.ofMillis(2500), 48);
     }
 }

@@ -1,0 +1,213 @@
+package io.livemirror.storage.checkpoint;
+
+import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.maintenance.MaintenanceContext;
+import io.livemirror.storage.maintenance.MaintenanceScheduler;
+import io.livemirror.storage.maintenance.Task;
+import io.livemirror.storage.maintenance.UploaderRole;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.SourceTables;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints of one store, on the replay thread. The uploader writes them and, some time after one is committed,
+ * deletes what it has replaced. A follower reads each committed one, to adopt the objects that it has missed.
+ */
+public final class CheckpointCoordinator {
+    /** Lets a replica that is restoring the previous checkpoint, or adopting its files, map them first. */
+    private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** How long a refused checkpoint holds back new flushes, so that it can start once the running ones end. */
+    private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long MANIFEST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final MaintenanceContext context;
+    private final SourceContext source;
+    private final UploaderRole role;
+    private final SourceTables tables;
+    private final MaintenanceScheduler scheduler;
+    private final StoreListener listener;
+    private final Deque<PendingDeletion> pendingDeletions = new ArrayDeque<>();
+    /** Null until the first checkpoint of a term, which cannot extend another uploader's chain. */
+    private @Nullable DeletionObjectChain chain;
+
+    private @Nullable ObjectName unreadName;
+    private boolean isWriting;
+    private boolean isReading;
+    private long nextReadNanos;
+    private long waitingUntilNanos;
+
+    /** The objects whose names are before {@code firstRetainedName} and not in {@code referencedNames} are garbage. */
+    private record PendingDeletion(long dueNanos, ObjectName firstRetainedName, Set<ObjectName> referencedNames) {}
+
+    public CheckpointCoordinator(
+            MaintenanceContext context, SourceTables tables, MaintenanceScheduler scheduler, StoreListener listener) {
+        this.context = context;
+        this.tables = tables;
+        this.scheduler = scheduler;
+        this.listener = listener;
+        source = context.source();
+        role = context.role();
+        nextReadNanos = source.clock().getMonotonicNanos();
+        waitingUntilNanos = nextReadNanos;
+    }
+
+    public void restoreCheckpoint(String checkpointName) throws IOException {
+        Manifest manifest = Manifest.readManifest(source.objects(), parseName(checkpointName));
+        new CheckpointRestorer(source, tables, manifest).restoreState();
+        role.setCommittedNames(manifest.collectReferencedNames());
+    }
+
+    private static ObjectName parseName(String checkpointName) {
+        ObjectName name = ObjectName.parseName(checkpointName);
+        if (name == null) {
+            throw new IllegalArgumentException(
+                    "checkpointName=%s is not the name of an object".formatted(checkpointName));
+        }
+        return name;
+    }
+
+    public void setUploadTerm(long termNumber) {
+        if (termNumber != role.getTermNumber()) {
+            role.setTermNumber(termNumber);
+            chain = null;
+            scheduler.setCheckpointTimestamp(Long.MAX_VALUE);
+            scheduler.requestRound();
+        }
+    }
+
+    public boolean isCheckpointWaiting() {
+        return source.clock().getMonotonicNanos() - waitingUntilNanos < 0;
+    }
+
+    public boolean startCheckpoint() {
+        UploadTerm term = role.findActiveTerm();
+        if (term == null || isWriting) {
+            return false;
+        }
+        boolean isBlocked = scheduler.isFlushing() || hasReservedUnreferenceableGroup();
+        waitingUntilNanos = source.clock().getMonotonicNanos() + (isBlocked ? WAIT_NANOS : 0);
+        if (isBlocked) {
+            return false;
+        }
+        CheckpointTask task = new CheckpointTask(context, tables, term, chain);
+        isWriting = true;
+        chain = null;
+        scheduler.setCheckpointTimestamp(source.snapshots().getWatermark());
+        context.jobs().submitTask(task, failure -> finishCheckpoint(task, term.getTerm(), failure));
+        return true;
+    }
+
+    private boolean hasReservedUnreferenceableGroup() {
+        return tables.getTables().stream()
+                .flatMap(table -> table.getGroups().stream())
+                .anyMatch(group -> group.isReserved() && !role.isReferenceable(group.getObject()));
+    }
+
+    private void finishCheckpoint(CheckpointTask task, long termNumber, @Nullable Exception failure) {
+        isWriting = false;
+        if (termNumber != role.getTermNumber()) {
+            return;
+        }
+        if (failure == null) {
+            chain = task.getChain();
+            role.announceUploads(listener);
+            listener.onCheckpointWritten(termNumber, task.getName().toString());
+        } else {
+            listener.onCheckpointFailed(
+                    termNumber, failure instanceof IOException cause ? cause : new IOException(failure));
+        }
+    }
+
+    public void recordCommit(String checkpointName) {
+        unreadName = parseName(checkpointName);
+        nextReadNanos = source.clock().getMonotonicNanos();
+        if (unreadName.uploadTerm() != role.getTermNumber()) {
+            role.setCommittedNames(null);
+        }
+    }
+
+    /** Starts reading the last committed manifest, and deleting garbage, when they are due. */
+    public void startJobs() {
+        if (unreadName == null && pendingDeletions.isEmpty()) {
+            return;
+        }
+        long nowNanos = source.clock().getMonotonicNanos();
+        if (unreadName != null && !isReading && nowNanos - nextReadNanos >= 0) {
+            isReading = true;
+            nextReadNanos = nowNanos + MANIFEST_RETRY_NANOS;
+            context.jobs().submitTask(new ManifestReadTask(unreadName), _ -> isReading = false);
+        }
+        if (!pendingDeletions.isEmpty() && nowNanos - pendingDeletions.getFirst().dueNanos >= 0) {
+            context.jobs().submitTask(new GarbageDeletionTask(pendingDeletions.removeFirst()), _ -> {});
+        }
+    }
+
+    private void applyManifest(ObjectName name, Manifest manifest, Set<ObjectName> referencedNames) {
+        if (name.uploadTerm() == role.getTermNumber()) {
+            pendingDeletions.add(new PendingDeletion(
+                    source.clock().getMonotonicNanos() + DELETION_DELAY_NANOS,
+                    new ObjectName(name.uploadTerm(), manifest.firstRetainedNumber(), name.kind()),
+                    referencedNames));
+        } else if (role.getTermNumber() == 0) {
+            for (Manifest.Table table : manifest.tables()) {
+                table.files()
+                        .forEach(file -> scheduler.addAdoption(table.schema().id(), file));
+                table.runs().forEach(run -> scheduler.addAdoption(table.schema().id(), run));
+            }
+        }
+        if (name.equals(unreadName)) {
+            unreadName = null;
+            role.setCommittedNames(referencedNames);
+        }
+    }
+
+    private final class ManifestReadTask implements Task {
+        private final ObjectName name;
+        private @Nullable Manifest manifest;
+        private Set<ObjectName> referencedNames = Set.of();
+
+        ManifestReadTask(ObjectName name) {
+            this.name = name;
+        }
+
+        @Override
+        public void prepare() throws IOException {
+            manifest = Manifest.readManifest(source.objects(), name);
+            referencedNames = manifest.collectReferencedNames();
+        }
+
+        @Override
+        public void install() {
+            if (manifest != null) {
+                applyManifest(name, manifest, referencedNames);
+            }
+        }
+    }
+
+    /** Pins and other replicas need no protection from it, because their mappings outlive a deletion. */
+    private final class GarbageDeletionTask implements Task {
+        private final PendingDeletion deletion;
+
+        GarbageDeletionTask(PendingDeletion deletion) {
+            this.deletion = deletion;
+        }
+
+        @Override
+        public void prepare() throws IOException {
+            source.objects()
+                    .deleteObjects(name ->
+                            name.compareTo(deletion.firstRetainedName) < 0 && !deletion.referencedNames.contains(name));
+        }
+
+        @Override
+        public void install() {}
+    }
+}

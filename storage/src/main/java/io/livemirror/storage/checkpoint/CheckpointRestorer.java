@@ -1,0 +1,108 @@
+package io.livemirror.storage.checkpoint;
+
+import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.maintenance.IndexPlanner;
+import io.livemirror.storage.maintenance.IndexRunTask;
+import io.livemirror.storage.memory.Mapping;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowSelection;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.SourceTables;
+import io.livemirror.storage.table.TableStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Loads a checkpoint into an empty store. It reads the keys only of the rows that no index run covers. */
+final class CheckpointRestorer {
+    private final SourceContext context;
+    private final SourceTables tables;
+    private final Manifest manifest;
+
+    CheckpointRestorer(SourceContext context, SourceTables tables, Manifest manifest) {
+        this.context = context;
+        this.tables = tables;
+        this.manifest = manifest;
+    }
+
+    void restoreState() throws IOException {
+        context.snapshots().advanceWatermark(manifest.watermark());
+        context.snapshots().advanceHorizon(manifest.horizon());
+        tables.restoreCounters(manifest.anomalyCount(), manifest.lastCommitTimestamp());
+        manifest.droppedTableIds().forEach(tables::dropTable);
+        // Everything is mapped before any slow step, because the uploader deletes the objects of replaced checkpoints.
+        for (Manifest.Table table : manifest.tables()) {
+            openObjects(table);
+        }
+        applyDeletions();
+        for (TableStore table : tables.getTables()) {
+            indexUncoveredRows(table);
+        }
+    }
+
+    private void openObjects(Manifest.Table stored) throws IOException {
+        TableStore table = tables.defineTable(stored.schema());
+        table.getTimeline().setNextRowId(stored.nextRowId());
+        table.setEpochs(stored.epochs());
+        List<RowGroup> groups = new ArrayList<>();
+        try {
+            for (RangeObject object : stored.files()) {
+                FileData file = FileData.openObject(context.objects(), object.name());
+                groups.add(RowGroup.createForFile(
+                        file, object.firstRowId(), object.endRowId(), manifest.horizon(), object));
+            }
+        } finally {
+            // After a failure, closing the store unmaps them.
+            table.replaceGroups(List.of(), groups);
+        }
+        for (RangeObject object : stored.runs()) {
+            table.addRun(IndexRun.openObject(context.objects(), object));
+        }
+    }
+
+    private void applyDeletions() throws IOException {
+        List<Mapping> mappings = new ArrayList<>();
+        try {
+            for (ObjectName name : manifest.deletionObjects()) {
+                mappings.add(context.objects().openObject(name, mapping -> mapping));
+            }
+            DeletionObjectReader reader = new DeletionObjectReader(context, tables, manifest.horizon());
+            for (int index = 0; index < mappings.size(); index++) {
+                String key =
+                        context.objects().formatKey(manifest.deletionObjects().get(index));
+                reader.applyObject(Envelope.readPayload(mappings.get(index).getSegment(), key));
+            }
+        } finally {
+            mappings.forEach(Mapping::close);
+        }
+    }
+
+    private void indexUncoveredRows(TableStore table) throws IOException {
+        // A checkpoint taken during a bulk load can have more uncovered keys than memory should hold.
+        int maxRowCount = 2 * context.configuration().indexRunRowCount();
+        for (long endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount);
+                endRowId != IndexPlanner.NO_BUILD;
+                endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount)) {
+            IndexRunTask.createBuild(context, table, endRowId, IndexRunTask.Destination.LOCAL)
+                    .runInline();
+        }
+        long firstRowId = Math.max(
+                table.getVersion().coveredEndRowId(), table.getCurrentEpoch().floorRowId());
+        PairArray entries = new PairArray(1024);
+        for (RowGroup group : table.getVersion().groups().findOverlapping(firstRowId, Long.MAX_VALUE)) {
+            entries.clear();
+            try (RowSelection liveRows = group.selectUndeletedRows(Long.MAX_VALUE, firstRowId)) {
+                table.getVersion().keyCoder().collectEntries(liveRows, entries);
+            }
+            for (int index = 0; index < entries.getSize(); index++) {
+                table.getRecentKeys().putEntry(entries.getKey(index), entries.getValue(index), RecentKeyTable.NO_ROW);
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.livemirror.storage.checkpoint;
+
+import io.livemirror.core.encoding.Layouts;
+import io.livemirror.storage.history.InsertionTimeline;
+import io.livemirror.storage.maintenance.HistorySpillTask;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.SourceTables;
+import io.livemirror.storage.table.TableStore;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Applies the objects of a {@link DeletionObjectWriter} to restored tables, oldest first. Consecutive objects can repeat
+ * entries, and can name rows that later files have dropped and tables that have been dropped; those are skipped.
+ */
+final class DeletionObjectReader {
+    /** History spills whenever it reaches the storage budget divided by this, at 16 bytes per entry. */
+    private static final int SPILL_ENTRY_COUNT_DIVISOR = 1024;
+
+    private final SourceContext context;
+    private final SourceTables tables;
+    private final long horizon;
+    /** Several row groups of an object can be one by now, and their entries must be sorted together. */
+    private final NavigableMap<RowGroup, PairArray> pendingDeletions =
+            new TreeMap<>(Comparator.comparingLong(RowGroup::getFirstRowId));
+
+    private MemorySegment payload = MemorySegment.NULL;
+    private long position;
+    private long unspilledEntryCount;
+
+    DeletionObjectReader(SourceContext context, SourceTables tables, long horizon) {
+        this.context = context;
+        this.tables = tables;
+        this.horizon = horizon;
+    }
+
+    void applyObject(MemorySegment objectPayload) throws IOException {
+        payload = objectPayload;
+        position = 0;
+        for (long tableId = readVarint() - 1; tableId >= 0; tableId = readVarint() - 1) {
+            TableStore table = tables.findTable((int) tableId);
+            applyInsertions(table == null ? new InsertionTimeline() : table.getTimeline());
+            RowGroupList groups =
+                    table == null ? RowGroupList.EMPTY : table.getVersion().groups();
+            for (long firstRowId = readVarint() - 1; firstRowId >= 0; firstRowId = readVarint() - 1) {
+                applyPendingDeletions(firstRowId);
+                readGroup(groups, firstRowId);
+            }
+            applyPendingDeletions(Long.MAX_VALUE);
+        }
+    }
+
+    private void applyInsertions(InsertionTimeline timeline) throws IOException {
+        long timestamp = 0;
+        for (long remainingCount = readVarint(); remainingCount > 0; remainingCount--) {
+            timestamp += readVarint();
+            long rowId = readVarint();
+            if (timestamp > Math.max(horizon, timeline.getLastTimestamp())) {
+                timeline.recordInsertion(timestamp, rowId);
+                countEntries(1);
+            }
+        }
+    }
+
+    private void readGroup(RowGroupList groups, long firstRowId) {
+        long rowId = firstRowId;
+        for (long remainingCount = readVarint(); remainingCount > 0; remainingCount--) {
+            rowId += readVarint();
+            applyDeletion(groups, rowId, horizon);
+        }
+        long timestamp = 0;
+        for (long remainingCount = readVarint(); remainingCount > 0; remainingCount--) {
+            timestamp += readVarint();
+            applyDeletion(groups, firstRowId + readVarint(), timestamp);
+        }
+    }
+
+    private void applyDeletion(RowGroupList groups, long rowId, long timestamp) {
+        RowGroup group = groups.findGroup(rowId);
+        int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
+        if (group == null || rowIndex < 0 || !group.isLive(rowIndex)) {
+            return;
+        }
+        if (timestamp <= horizon) {
+            group.clearRow(rowIndex);
+        } else {
+            pendingDeletions.computeIfAbsent(group, _ -> new PairArray(64)).addPair(timestamp, rowIndex);
+        }
+    }
+
+    private void applyPendingDeletions(long endRowId) throws IOException {
+        while (!pendingDeletions.isEmpty() && pendingDeletions.firstKey().getEndRowId() <= endRowId) {
+            var pending = pendingDeletions.pollFirstEntry();
+            pending.getKey().deleteRows(pending.getValue());
+            countEntries(pending.getValue().getSize());
+        }
+    }
+
+    private void countEntries(int entryCount) throws IOException {
+        unspilledEntryCount += entryCount;
+        if (unspilledEntryCount > context.configuration().memoryLimitBytes() / SPILL_ENTRY_COUNT_DIVISOR) {
+            unspilledEntryCount = 0;
+            new HistorySpillTask(context, tables.getTables()).runInline();
+        }
+    }
+
+    private long readVarint() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = payload.get(Layouts.BYTE, position++);
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.livemirror.storage.engine;
+
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.TableStatistics;
+import io.livemirror.storage.checkpoint.CheckpointCoordinator;
+import io.livemirror.storage.maintenance.Announcement;
+import io.livemirror.storage.maintenance.JobRunner;
+import io.livemirror.storage.maintenance.MaintenanceContext;
+import io.livemirror.storage.maintenance.MaintenanceScheduler;
+import io.livemirror.storage.maintenance.UploaderRole;
+import io.livemirror.storage.memory.MemoryBudget.Pressure;
+import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.SourceTables;
+import io.livemirror.storage.table.TableStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the tables, the maintenance and the checkpoints of one source. */
+final class LocalSourceStore implements SourceStore {
+    private final SourceContext context;
+    private final StoreListener listener;
+    private final SourceTables tables;
+    private final UploaderRole role = new UploaderRole();
+    private final JobRunner jobs;
+    private final MaintenanceScheduler scheduler;
+    private final CheckpointCoordinator checkpoints;
+
+    LocalSourceStore(SourceContext context, StoreListener listener, Executor background, Semaphore rewritePermits) {
+        this.context = context;
+        this.listener = listener;
+        tables = new SourceTables(context);
+        jobs = new JobRunner(context, background, listener::onWorkAvailable, role);
+        MaintenanceContext maintenance = new MaintenanceContext(context, jobs, role, rewritePermits);
+        scheduler = new MaintenanceScheduler(maintenance, tables);
+        checkpoints = new CheckpointCoordinator(maintenance, tables, scheduler, listener);
+    }
+
+    void restoreCheckpoint(String checkpointName) throws IOException {
+        checkpoints.restoreCheckpoint(checkpointName);
+    }
+
+    @Override
+    public void defineTable(TableSchema schema) {
+        tables.defineTable(schema);
+    }
+
+    @Override
+    public @Nullable TableSchema findSchema(int tableId) {
+        TableStore table = tables.findTable(tableId);
+        return table == null ? null : table.getSchema();
+    }
+
+    @Override
+    public void dropTable(int tableId) {
+        tables.dropTable(tableId);
+    }
+
+    @Override
+    public void applyBatch(ChangeBatch batch) {
+        tables.applyBatch(batch);
+    }
+
+    @Override
+    public void advanceWatermark(long watermark) {
+        context.snapshots().advanceWatermark(watermark);
+    }
+
+    @Override
+    public void advanceHorizon(long horizon) {
+        context.snapshots().advanceHorizon(horizon);
+    }
+
+    @Override
+    public void setUploadTerm(long uploadTerm) {
+        checkpoints.setUploadTerm(uploadTerm);
+    }
+
+    @Override
+    public boolean startCheckpoint() {
+        return checkpoints.startCheckpoint();
+    }
+
+    @Override
+    public void onCheckpointCommitted(String checkpointName) {
+        checkpoints.recordCommit(checkpointName);
+    }
+
+    @Override
+    public void applyAnnouncement(byte[] announcement) {
+        if (role.getTermNumber() == 0) {
+            String description = "an announcement of sourceId=" + context.sourceId();
+            for (Announcement.Upload upload : Envelope.decodeJson(announcement, Announcement.class, description)
+                    .uploads()) {
+                scheduler.addAdoption(upload.tableId(), upload.object());
+            }
+            listener.onWorkAvailable();
+        }
+    }
+
+    @Override
+    public boolean doWork() {
+        if (jobs.finishNextJob()) {
+            return true;
+        }
+        role.announceUploads(listener);
+        checkpoints.startJobs();
+        return scheduler.doStep(checkpoints.isCheckpointWaiting());
+    }
+
+    /** A store without write buffers has nothing to free, and goes on: its log may hold what others wait for. */
+    @Override
+    public boolean isOverloaded() {
+        return context.budget().getPressure() == Pressure.EXHAUSTED
+                && tables.getTables().stream()
+                        .flatMap(table -> table.getGroups().stream())
+                        .anyMatch(RowGroup::isInMemory);
+    }
+
+    @Override
+    public long getWatermark() {
+        return context.snapshots().getWatermark();
+    }
+
+    @Override
+    public long getHorizon() {
+        return context.snapshots().getHorizon();
+    }
+
+    @Override
+    public @Nullable SnapshotPin pinSnapshot(long timestamp) {
+        return context.snapshots().pinSnapshot(timestamp);
+    }
+
+    @Override
+    public long getAnomalyCount() {
+        return tables.getAnomalyCount();
+    }
+
+    @Override
+    public List<TableStatistics> getTableStatistics() {
+        return tables.getTables().stream().map(TableStore::computeStatistics).toList();
+    }
+
+    @Override
+    public void close() {
+        tables.closeTables();
+        scheduler.close();
+        jobs.close();
+    }
+}

@@ -1,0 +1,85 @@
+package io.livemirror.storage.engine;
+
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.time.Clock;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.MemoryUsage;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.maintenance.Announcement;
+import io.livemirror.storage.memory.MemoryBudget;
+import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.object.SourceObjects;
+import io.livemirror.storage.object.SpillDirectory;
+import io.livemirror.storage.snapshot.SnapshotRegistry;
+import io.livemirror.storage.table.SourceContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** The storage of a node. It starts no worker thread: its callers replay, and its executor does the background work. */
+public final class LocalStorageEngine implements StorageEngine {
+    /** The executor should have more threads than this, so that a flush does not wait for a rewrite. */
+    public static final int MAX_CONCURRENT_REWRITE_COUNT = 2;
+
+    private final StorageConfiguration configuration;
+    private final ObjectStore objectStore;
+    private final Clock clock;
+    private final Executor background;
+    private final MemoryBudget budget;
+    private final SpillDirectory spillDirectory;
+    private final Semaphore rewritePermits = new Semaphore(MAX_CONCURRENT_REWRITE_COUNT);
+
+    /** Empties the spill directory. The caller owns {@code background}, which must run every task that it accepts. */
+    public LocalStorageEngine(
+            StorageConfiguration configuration, Disk disk, ObjectStore objectStore, Clock clock, Executor background)
+            throws IOException {
+        this.configuration = configuration;
+        this.objectStore = objectStore;
+        this.clock = clock;
+        this.background = background;
+        budget = new MemoryBudget(configuration.memoryLimitBytes(), background);
+        long outputBufferBytes = Math.clamp(configuration.memoryLimitBytes() / 40, 1 << 12, 32 << 20);
+        spillDirectory = new SpillDirectory(disk, configuration.spillDirectory(), outputBufferBytes);
+        // Loads the JSON library now, and not on a replay thread.
+        Envelope.decodeJson(Envelope.encodeJson(new Announcement(List.of())), Announcement.class, "an announcement");
+    }
+
+    @Override
+    public SourceStore openStore(int sourceId, @Nullable String checkpointName, StoreListener listener)
+            throws IOException {
+        SourceObjects objects = new SourceObjects(objectStore, spillDirectory, sourceId);
+        SourceContext context =
+                new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
+        LocalSourceStore store = new LocalSourceStore(context, listener, background, rewritePermits);
+        try {
+            if (checkpointName != null) {
+                store.restoreCheckpoint(checkpointName);
+            }
+            return store;
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void deleteSourceObjects(int sourceId) throws IOException {
+        new SourceObjects(objectStore, spillDirectory, sourceId).deleteObjects(_ -> true);
+    }
+
+    @Override
+    public MemoryUsage getMemoryUsage() {
+        return budget.getUsage();
+    }
+
+    @Override
+    public void close() {
+        spillDirectory.close();
+        budget.close();
+    }
+}

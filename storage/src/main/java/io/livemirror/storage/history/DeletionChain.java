@@ -1,0 +1,144 @@
+package io.livemirror.storage.history;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.IntConsumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The deletions of one row group, as (timestamp, row index) entries. Entries below the horizon are dropped. Those that
+ * an older pin still needs are first collapsed into a set without timestamps, one per interval between pins.
+ *
+ * <p>The writer publishes the sets before it drops the chunks, and readers take the chunks before the sets, so a reader
+ * finds every deletion in at least one of them.
+ */
+public final class DeletionChain extends HistoryLog {
+    /** Bounds the time of one collapse to about half a millisecond. */
+    private static final int MAX_TRIMMED_CHUNK_COUNT = 12;
+
+    private volatile List<CollapsedSet> collapsedSets = List.of();
+    private volatile long completeAfterTimestamp;
+
+    /** The trimmed deletions that are newer than {@code pinTimestamp} but not than the next pin. Immutable. */
+    private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes) {}
+
+    /** The deletions that a chain had at one moment. */
+    public static final class Snapshot {
+        private final HistorySnapshot entries;
+        private final List<CollapsedSet> sets;
+
+        private Snapshot(HistorySnapshot entries, List<CollapsedSet> sets) {
+            this.entries = entries;
+            this.sets = sets;
+        }
+
+        public HistorySnapshot getEntries() {
+            return entries;
+        }
+
+        /** Returns the ascending rows deleted after a pinned timestamp and through one that has not been trimmed. */
+        public int[] listDeletedRows(long pinTimestamp, long throughTimestamp) {
+            RoaringBitmap rowIndexes = new RoaringBitmap();
+            for (CollapsedSet set : sets) {
+                if (set.pinTimestamp >= pinTimestamp) {
+                    rowIndexes.or(set.rowIndexes);
+                }
+            }
+            entries.forEachEntry(pinTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.add((int) rowIndex));
+            return rowIndexes.toArray();
+        }
+    }
+
+    /** Creates a chain that will hold every deletion newer than {@code completeAfterTimestamp}. */
+    public DeletionChain(long completeAfterTimestamp) {
+        this.completeAfterTimestamp = completeAfterTimestamp;
+    }
+
+    public void appendDeletion(long timestamp, int rowIndex) {
+        appendEntry(timestamp, rowIndex);
+    }
+
+    /** Returns whether the chain has neither entries nor collapsed sets. */
+    public boolean isEmpty() {
+        return !hasEntries() && collapsedSets.isEmpty();
+    }
+
+    public Snapshot takeChainSnapshot() {
+        HistorySnapshot entries = takeSnapshot();
+        return new Snapshot(entries, collapsedSets);
+    }
+
+    /** Sets the bits of the rows deleted after {@code timestamp}. Bit 0 of {@code words} is row {@code firstRowIndex}. */
+    public void undoDeletions(long timestamp, int firstRowIndex, int rowCount, long[] words) {
+        takeSnapshot().setBitsOfNewerEntries(timestamp, firstRowIndex, rowCount, words);
+        for (CollapsedSet set : collapsedSets) {
+            if (set.pinTimestamp >= timestamp) {
+                IntConsumer setter = rowIndex -> words[(rowIndex - firstRowIndex) >>> 6] |= 1L << rowIndex;
+                set.rowIndexes.forEachInRange(firstRowIndex, rowCount, setter);
+            }
+        }
+    }
+
+    /** Returns the rows deleted in the interval, or null if some of its entries have been trimmed. */
+    public int @Nullable [] findDeletedRows(long afterTimestamp, long throughTimestamp) {
+        HistorySnapshot entries = takeSnapshot();
+        if (afterTimestamp < completeAfterTimestamp) {
+            return null;
+        }
+        IntArrayList rowIndexes = new IntArrayList();
+        entries.forEachEntry(afterTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.addInt((int) rowIndex));
+        return rowIndexes.toIntArray();
+    }
+
+    /**
+     * Drops entries at or below {@code timestamp}, and the sets that no pin needs.
+     *
+     * @param pinTimestamps the ascending, distinct timestamps of the pins that can read this chain
+     * @return the number of dropped chunks, as a measure of the work done
+     */
+    public int trimEntries(long timestamp, long[] pinTimestamps) {
+        HistoryChunk[] expired = findExpiredChunks(timestamp, MAX_TRIMMED_CHUNK_COUNT);
+        if (expired.length == 0 && hasOnlyPinnedSets(pinTimestamps)) {
+            return 0;
+        }
+        collapsedSets = collapseEntries(new HistorySnapshot(expired), pinTimestamps);
+        if (expired.length > 0) {
+            completeAfterTimestamp = expired[expired.length - 1].getLastTimestamp();
+            replaceLeadingChunks(expired.length, null);
+        }
+        return expired.length;
+    }
+
+    private boolean hasOnlyPinnedSets(long[] pinTimestamps) {
+        for (CollapsedSet set : collapsedSets) {
+            if (Arrays.binarySearch(pinTimestamps, set.pinTimestamp) < 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A released pin's set merges into that of the next older pin, because that pin also undoes those deletions. */
+    private List<CollapsedSet> collapseEntries(HistorySnapshot expired, long[] pinTimestamps) {
+        List<CollapsedSet> sets = new ArrayList<>();
+        for (int pinIndex = 0; pinIndex < pinTimestamps.length; pinIndex++) {
+            long pinTimestamp = pinTimestamps[pinIndex];
+            long nextTimestamp = pinIndex + 1 < pinTimestamps.length ? pinTimestamps[pinIndex + 1] : Long.MAX_VALUE;
+            RoaringBitmap added = new RoaringBitmap();
+            expired.forEachEntry(pinTimestamp, nextTimestamp, (_, rowIndex) -> added.add((int) rowIndex));
+            RoaringBitmap merged = added;
+            for (CollapsedSet set : collapsedSets) {
+                if (set.pinTimestamp >= pinTimestamp && set.pinTimestamp < nextTimestamp) {
+                    merged = merged.isEmpty() ? set.rowIndexes : RoaringBitmap.or(merged, set.rowIndexes);
+                }
+            }
+            if (!merged.isEmpty()) {
+                sets.add(new CollapsedSet(pinTimestamp, merged));
+            }
+        }
+        return List.copyOf(sets);
+    }
+}

@@ -1,0 +1,99 @@
+package io.livemirror.storage.history;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A contiguous array of (timestamp, value) entries in timestamp order, on the heap or spilled to a mapped file. */
+public final class HistoryChunk {
+    private static final VarHandle ENTRY_COUNT = findEntryCount();
+
+    private final long firstTimestamp;
+    private volatile long @Nullable [] heapEntries;
+    private @Nullable MemorySegment spilledEntries;
+    private int entryCount;
+
+    HistoryChunk(long firstTimestamp, long[] entries) {
+        this.firstTimestamp = firstTimestamp;
+        heapEntries = entries;
+    }
+
+    long getFirstTimestamp() {
+        return firstTimestamp;
+    }
+
+    int getEntryCount() {
+        return (int) ENTRY_COUNT.getAcquire(this);
+    }
+
+    /** Publishes the entries that the writer has stored. */
+    void setEntryCount(int count) {
+        ENTRY_COUNT.setRelease(this, count);
+    }
+
+    /** Returns the entries, interleaved. Those of a spilled chunk are a copy. */
+    long[] loadEntries() {
+        long[] entries = heapEntries;
+        return entries != null
+                ? entries
+                : Objects.requireNonNull(spilledEntries).toArray(ValueLayout.JAVA_LONG_UNALIGNED);
+    }
+
+    long getLastTimestamp() {
+        long[] entries = heapEntries;
+        int index = 2 * (getEntryCount() - 1);
+        return entries != null
+                ? entries[index]
+                : Objects.requireNonNull(spilledEntries).getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, index);
+    }
+
+    long getHeapBytes() {
+        long[] entries = heapEntries;
+        return entries == null ? 0 : (long) entries.length * Long.BYTES;
+    }
+
+    /** Returns the bytes to spill. The chunk must no longer be appended to. */
+    public MemorySegment getContent() {
+        return MemorySegment.ofArray(loadEntries()).asSlice(0, 2L * Long.BYTES * getEntryCount());
+    }
+
+    /** Replaces the heap array with {@code copy} of {@link #getContent}. Concurrent readers may use either. */
+    public void moveTo(MemorySegment copy) {
+        spilledEntries = copy;
+        heapEntries = null;
+    }
+
+    /** Returns the index of the first of {@code count} entries that is newer than {@code timestamp}, or {@code count}. */
+    static int findFirstNewer(long[] entries, int count, long timestamp) {
+        int low = 0;
+        int high = count;
+        // Fresh snapshots end near the tail, so the search starts there.
+        for (int step = 1; step <= count; step *= 4) {
+            if (entries[2 * (count - step)] <= timestamp) {
+                low = count - step + 1;
+                break;
+            }
+            high = count - step;
+        }
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (entries[2 * middle] <= timestamp) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private static VarHandle findEntryCount() {
+        try {
+            return MethodHandles.lookup().findVarHandle(HistoryChunk.class, "entryCount", int.class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+}

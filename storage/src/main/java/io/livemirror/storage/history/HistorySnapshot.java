@@ -1,0 +1,85 @@
+package io.livemirror.storage.history;
+
+/** The entries that a {@link HistoryLog} had at one moment. Later appends and trims do not change it. */
+public final class HistorySnapshot {
+    private final HistoryChunk[] chunks;
+    private final int tailEntryCount;
+
+    /** Receives entries in log order. */
+    public interface EntryConsumer {
+        void acceptEntry(long timestamp, long value);
+    }
+
+    HistorySnapshot(HistoryChunk[] chunks) {
+        this.chunks = chunks;
+        tailEntryCount = chunks.length == 0 ? 0 : chunks[chunks.length - 1].getEntryCount();
+    }
+
+    /** Visits the entries in ({@code afterTimestamp}, {@code throughTimestamp}]. */
+    public void forEachEntry(long afterTimestamp, long throughTimestamp, EntryConsumer consumer) {
+        for (int chunkIndex = findChunk(afterTimestamp);
+                chunkIndex < chunks.length && chunks[chunkIndex].getFirstTimestamp() <= throughTimestamp;
+                chunkIndex++) {
+            long[] entries = chunks[chunkIndex].loadEntries();
+            int count = getEntryCount(chunkIndex);
+            int end = HistoryChunk.findFirstNewer(entries, count, throughTimestamp);
+            for (int index = HistoryChunk.findFirstNewer(entries, count, afterTimestamp); index < end; index++) {
+                consumer.acceptEntry(entries[2 * index], entries[2 * index + 1]);
+            }
+        }
+    }
+
+    /** Sets, for each entry newer than {@code timestamp}, the bit {@code value - firstBit} if it is below {@code bitCount}. */
+    void setBitsOfNewerEntries(long timestamp, int firstBit, int bitCount, long[] words) {
+        for (int chunkIndex = chunks.length - 1; chunkIndex >= 0; chunkIndex--) {
+            long[] entries = chunks[chunkIndex].loadEntries();
+            for (int index = getEntryCount(chunkIndex) - 1; index >= 0; index--) {
+                if (entries[2 * index] <= timestamp) {
+                    return;
+                }
+                int bit = (int) entries[2 * index + 1] - firstBit;
+                if (Integer.compareUnsigned(bit, bitCount) < 0) {
+                    words[bit >>> 6] |= 1L << bit;
+                }
+            }
+        }
+    }
+
+    public int countNewerEntries(long timestamp) {
+        int firstChunkIndex = findChunk(timestamp);
+        int newerCount = 0;
+        for (int chunkIndex = firstChunkIndex; chunkIndex < chunks.length; chunkIndex++) {
+            int count = getEntryCount(chunkIndex);
+            newerCount += chunks[chunkIndex].getFirstTimestamp() > timestamp
+                    ? count
+                    : count - HistoryChunk.findFirstNewer(chunks[chunkIndex].loadEntries(), count, timestamp);
+        }
+        return newerCount;
+    }
+
+    /** Returns the value of the first entry that is newer than {@code timestamp}, or {@code defaultValue}. */
+    long findFirstNewerValue(long timestamp, long defaultValue) {
+        for (int chunkIndex = findChunk(timestamp); chunkIndex < chunks.length; chunkIndex++) {
+            long[] entries = chunks[chunkIndex].loadEntries();
+            int count = getEntryCount(chunkIndex);
+            int index = HistoryChunk.findFirstNewer(entries, count, timestamp);
+            if (index < count) {
+                return entries[2 * index + 1];
+            }
+        }
+        return defaultValue;
+    }
+
+    /** Returns the index of the last chunk that starts at or before {@code timestamp}, or 0. */
+    private int findChunk(long timestamp) {
+        int chunkIndex = Math.max(0, chunks.length - 1);
+        while (chunkIndex > 0 && chunks[chunkIndex].getFirstTimestamp() > timestamp) {
+            chunkIndex--;
+        }
+        return chunkIndex;
+    }
+
+    private int getEntryCount(int chunkIndex) {
+        return chunkIndex == chunks.length - 1 ? tailEntryCount : chunks[chunkIndex].getEntryCount();
+    }
+}

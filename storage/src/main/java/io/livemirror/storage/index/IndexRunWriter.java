@@ -1,0 +1,146 @@
+package io.livemirror.storage.index;
+
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.object.ObjectOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/** Streams an {@link IndexRun}, holding one partition in memory. */
+public final class IndexRunWriter {
+    private final ObjectOutput output;
+    private final long firstRowId;
+    private final long endRowId;
+    private final PairArray pending = new PairArray(1024);
+    private final LongStream.Builder partitionRecords = LongStream.builder();
+    private int partitionCount;
+
+    public IndexRunWriter(ObjectOutput output, long firstRowId, long endRowId) {
+        this.output = output;
+        this.firstRowId = firstRowId;
+        this.endRowId = endRowId;
+    }
+
+    /** Sorts and writes (code, row id) pairs, which must be the only entries of the run. */
+    public void writeEntries(PairArray entries) throws IOException {
+        entries.sortByKey();
+        for (int index = 0; index < entries.getSize(); index++) {
+            addEntry(entries.getKey(index), entries.getValue(index));
+        }
+    }
+
+    /**
+     * Writes the merged entries of {@code runs}, which must be the only entries of the run.
+     *
+     * @param runs ordered by row id; where their ranges overlap, the entries of the earlier one are used
+     * @param filter selects the row ids to keep
+     */
+    public void mergeRuns(List<IndexRun> runs, LongPredicate filter) throws IOException {
+        RunCursor[] cursors = new RunCursor[runs.size()];
+        int cursorCount = 0;
+        long minRowId = firstRowId;
+        for (IndexRun run : runs) {
+            RunCursor cursor = new RunCursor(run.getPartitions(), minRowId, filter);
+            if (cursor.advanceEntry()) {
+                cursors[cursorCount++] = cursor;
+            }
+            minRowId = Math.max(minRowId, run.getEndRowId());
+        }
+        while (cursorCount > 0) {
+            int lowest = 0;
+            for (int index = 1; index < cursorCount; index++) {
+                lowest = cursors[index].code < cursors[lowest].code ? index : lowest;
+            }
+            addEntry(cursors[lowest].code, cursors[lowest].rowId);
+            if (!cursors[lowest].advanceEntry()) {
+                cursors[lowest] = cursors[--cursorCount];
+            }
+        }
+    }
+
+    private void addEntry(long code, long rowId) throws IOException {
+        pending.addPair(code, rowId);
+        if (pending.getSize() == RunPartition.MAX_ENTRY_COUNT) {
+            writePartition();
+        }
+    }
+
+    public void finishRun() throws IOException {
+        if (pending.getSize() > 0) {
+            writePartition();
+        }
+        addRecord(firstRowId, endRowId, partitionCount);
+        for (long value : partitionRecords.build().toArray()) {
+            output.writeInteger(value, Long.BYTES);
+        }
+        output.writeTrailer();
+    }
+
+    private void writePartition() throws IOException {
+        int entryCount = pending.getSize();
+        RunPartition partition = new RunPartition(
+                pending.getKey(0), pending.getKey(entryCount - 1), entryCount, firstRowId, endRowId, 0);
+        long[] filter = new long[partition.filterWordCount];
+        int[] bucketSizes = new int[partition.getBucketCount()];
+        for (int index = 0; index < entryCount; index++) {
+            long hash = CodeHashes.computeHash(pending.getKey(index));
+            filter[CodeHashes.getFilterWordIndex(hash, filter.length)] |= CodeHashes.getFilterMask(hash);
+            bucketSizes[partition.getBucket(pending.getKey(index))]++;
+        }
+        for (long word : filter) {
+            output.writeInteger(word, Long.BYTES);
+        }
+        int bucketStart = 0;
+        for (int bucketSize : bucketSizes) {
+            output.writeInteger(bucketStart, Short.BYTES);
+            bucketStart += bucketSize;
+        }
+        output.writeInteger(entryCount, Short.BYTES);
+        for (int index = 0; index < entryCount; index++) {
+            output.writeInteger(partition.getCodeOffset(pending.getKey(index)), partition.codeBytes);
+            output.writeInteger(pending.getValue(index) - firstRowId, partition.rowIdBytes);
+        }
+        addRecord(partition.minCode, partition.maxCode, entryCount);
+        partitionCount++;
+        pending.clear();
+    }
+
+    private void addRecord(long first, long second, long third) {
+        partitionRecords.add(first).add(second).add(third);
+    }
+
+    /** Iterates over the kept entries of one run. */
+    private static final class RunCursor {
+        private final RunPartition[] partitions;
+        private final long minRowId;
+        private final LongPredicate filter;
+        private final PairArray entries = new PairArray(1024);
+        private int nextPartitionIndex;
+        private int nextEntryIndex;
+        private long code;
+        private long rowId;
+
+        RunCursor(RunPartition[] partitions, long minRowId, LongPredicate filter) {
+            this.partitions = partitions;
+            this.minRowId = minRowId;
+            this.filter = filter;
+        }
+
+        boolean advanceEntry() {
+            do {
+                if (nextEntryIndex == entries.getSize()) {
+                    if (nextPartitionIndex == partitions.length) {
+                        return false;
+                    }
+                    entries.clear();
+                    partitions[nextPartitionIndex++].decodeEntries(entries);
+                    nextEntryIndex = 0;
+                }
+                code = entries.getKey(nextEntryIndex);
+                rowId = entries.getValue(nextEntryIndex++);
+            } while (rowId < minRowId || !filter.test(rowId));
+            return true;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package io.livemirror.storage.index;
+
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.rowgroup.RowData;
+import io.livemirror.storage.rowgroup.RowSelection;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Maps a primary key to the 64-bit code that the index stores. Immutable. Codes are part of the index run format.
+ *
+ * <p>A key of one fixed-width column is its own code. Several such columns are packed into 62 bits if their values fit
+ * one of three layouts, which the top two bits name. Those codes are <em>exact</em>: equal codes mean equal keys, and
+ * ascending keys get ascending codes. Any other key is hashed, and a match must be confirmed against the stored row.
+ */
+public final class KeyCoder {
+    private static final int PACKED_BITS = 62;
+    private static final long HASHED_TAG = 3;
+    private static final int MAX_PACKED_COLUMN_COUNT = 6;
+    private static final int GATHER_ROW_COUNT = 2048;
+
+    private final List<ColumnSchema> columns;
+    private final int[] columnIndexes;
+    private final boolean isSingleLong;
+    /** For each layout, the bits of each column. */
+    private final int[][] layouts;
+
+    private final long hashMask;
+
+    /** Creates a coder whose hashes have {@code hashBits} bits. Tests use few, to force collisions. */
+    public KeyCoder(TableSchema schema, int hashBits) {
+        columnIndexes = schema.findKeyColumnIndexes();
+        columns = Arrays.stream(columnIndexes).mapToObj(schema.columns()::get).toList();
+        boolean hasOnlyLongs =
+                columns.stream().allMatch(column -> column.type().getPhysicalType() == PhysicalType.LONG);
+        isSingleLong = hasOnlyLongs && columns.size() == 1;
+        layouts = hasOnlyLongs && columns.size() > 1 && columns.size() <= MAX_PACKED_COLUMN_COUNT
+                ? createLayouts(columns.size())
+                : new int[0][];
+        hashMask = (1L << hashBits) - 1;
+    }
+
+    /** The first column is wide, or the last, or all are equal. */
+    private static int[][] createLayouts(int columnCount) {
+        int narrowBits = Integer.SIZE / columnCount;
+        int[][] layouts = new int[3][columnCount];
+        Arrays.fill(layouts[0], narrowBits);
+        Arrays.fill(layouts[1], narrowBits);
+        Arrays.fill(layouts[2], PACKED_BITS / columnCount);
+        layouts[0][0] = PACKED_BITS - narrowBits * (columnCount - 1);
+        layouts[1][columnCount - 1] = layouts[0][0];
+        return layouts;
+    }
+
+    public boolean isExact(long code) {
+        return isSingleLong || code >>> PACKED_BITS != HASHED_TAG;
+    }
+
+    /** Returns the key columns of {@code rowColumns}, in key order. */
+    public ColumnVector[] selectKeyColumns(ColumnVector[] rowColumns) {
+        ColumnVector[] keyColumns = new ColumnVector[columnIndexes.length];
+        for (int index = 0; index < keyColumns.length; index++) {
+            keyColumns[index] = rowColumns[columnIndexes[index]];
+        }
+        return keyColumns;
+    }
+
+    /** Returns key columns in a form in which equal values have equal bytes, as 1.0 and 1.00 do not when stored. */
+    public ColumnVector[] normalizeKeys(ColumnVector[] keyColumns, int rowCount) {
+        ColumnVector[] normalized = new ColumnVector[keyColumns.length];
+        for (int index = 0; index < normalized.length; index++) {
+            ColumnVector vector = ValueOrder.toKeyVector(columns.get(index).type(), keyColumns[index], rowCount);
+            normalized[index] = vector instanceof LongVector ? vector : Vectors.toBytes(vector, rowCount);
+        }
+        return normalized;
+    }
+
+    /** Stores the codes of {@code count} normalized keys from {@code offset} in {@code codes} from {@code codeOffset}. */
+    public void computeCodes(ColumnVector[] keys, int offset, int count, long[] codes, int codeOffset) {
+        if (isSingleLong) {
+            System.arraycopy(((LongVector) keys[0]).values(), offset, codes, codeOffset, count);
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            codes[codeOffset + index] = computeCode(keys, offset + index);
+        }
+    }
+
+    private long computeCode(ColumnVector[] keys, int rowIndex) {
+        for (int layoutIndex = 0; layoutIndex < layouts.length; layoutIndex++) {
+            long packed = 0;
+            long overflow = 0;
+            for (int index = 0; index < keys.length; index++) {
+                long value = ((LongVector) keys[index]).values()[rowIndex];
+                int bitCount = layouts[layoutIndex][index];
+                overflow |= value >>> bitCount;
+                packed = packed << bitCount | value;
+            }
+            if (overflow == 0) {
+                return (long) layoutIndex << PACKED_BITS | packed;
+            }
+        }
+        long hash = 0;
+        for (ColumnVector key : keys) {
+            long value = key instanceof BytesVector bytes
+                    ? ByteArrays.hashBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex])
+                    : ((LongVector) key).values()[rowIndex];
+            hash = CodeHashes.computeHash(hash + value);
+        }
+        return HASHED_TAG << PACKED_BITS | (hash & hashMask);
+    }
+
+    /** Adds the code and the row id of each selected row to {@code target}. */
+    public void collectEntries(RowSelection selection, PairArray target) {
+        long[] rowIds = selection.getRowIds();
+        long[] codes = new long[GATHER_ROW_COUNT];
+        ColumnVector[] keyColumns = new ColumnVector[columns.size()];
+        List<VectorBuffer> buffers =
+                columns.stream().map(column -> new VectorBuffer(column.type())).toList();
+        for (int from = 0; from < rowIds.length; from += GATHER_ROW_COUNT) {
+            int count = Math.min(GATHER_ROW_COUNT, rowIds.length - from);
+            for (int index = 0; index < keyColumns.length; index++) {
+                VectorBuffer buffer = buffers.get(index);
+                buffer.reset();
+                selection
+                        .data()
+                        .getAdaptedColumn(columns.get(index))
+                        .gather(selection.rowIndexes(), from, from + count, buffer);
+                keyColumns[index] = buffer.toVector();
+            }
+            computeCodes(normalizeKeys(keyColumns, count), 0, count, codes, 0);
+            for (int index = 0; index < count; index++) {
+                target.addPair(codes[index], rowIds[from + index]);
+            }
+        }
+    }
+
+    /** Returns whether a stored row has the normalized key at {@code keyIndex}. */
+    public boolean hasStoredKey(RowData data, int rowIndex, ColumnVector[] keys, int keyIndex) {
+        for (int index = 0; index < keys.length; index++) {
+            ColumnSchema column = columns.get(index);
+            if (ValueOrder.isIdentity(column.type())) {
+                if (!data.getAdaptedColumn(column).equalsValue(rowIndex, keys[index], keyIndex)) {
+                    return false;
+                }
+                continue;
+            }
+            VectorBuffer stored = new VectorBuffer(column.type());
+            data.getAdaptedColumn(column).decodeRange(rowIndex, 1, stored);
+            if (!hasEqualValues(
+                    ValueOrder.toKeyVector(column.type(), stored.toVector(), 1), 0, keys[index], keyIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether two normalized keys are equal. */
+    public static boolean hasEqualKeys(ColumnVector[] left, int leftIndex, ColumnVector[] right, int rightIndex) {
+        for (int index = 0; index < left.length; index++) {
+            if (!hasEqualValues(left[index], leftIndex, right[index], rightIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean hasEqualValues(ColumnVector left, int leftIndex, ColumnVector right, int rightIndex) {
+        if (left instanceof BytesVector leftBytes && right instanceof BytesVector rightBytes) {
+            int leftStart = leftBytes.starts()[leftIndex];
+            int rightStart = rightBytes.starts()[rightIndex];
+            return Arrays.equals(
+                    leftBytes.data(),
+                    leftStart,
+                    leftStart + leftBytes.lengths()[leftIndex],
+                    rightBytes.data(),
+                    rightStart,
+                    rightStart + rightBytes.lengths()[rightIndex]);
+        }
+        return ((LongVector) left).values()[leftIndex] == ((LongVector) right).values()[rightIndex];
+    }
+}

@@ -1,0 +1,118 @@
+package io.livemirror.storage.index;
+
+import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.storage.memory.PairArray;
+
+/**
+ * Up to {@link #MAX_ENTRY_COUNT} consecutive entries of an index run, read in place.
+ *
+ * <pre>
+ * filter     12 bits per entry, in 64-bit words
+ * directory  for each bucket, and one more: the 16-bit index of its first entry
+ * entries    the code's offset within its bucket, then the row id's offset within the run, each in the fewest bytes
+ * </pre>
+ *
+ * A bucket is a fixed range of codes that holds 8 to 16 entries on average, so finding a code costs one cache miss in
+ * each of the three parts.
+ */
+final class RunPartition {
+    static final int MAX_ENTRY_COUNT = 1 << 15;
+
+    private static final int FILTER_BITS_PER_ENTRY = 12;
+    private static final int ENTRIES_PER_BUCKET_SHIFT = 3;
+
+    final long minCode;
+    final long maxCode;
+    final int entryCount;
+    final int filterWordCount;
+    final int bucketShift;
+    final int codeBytes;
+    final int rowIdBytes;
+    private final long firstRowId;
+    private final long filterAddress;
+    private final long directoryAddress;
+    private final long entriesAddress;
+
+    RunPartition(long minCode, long maxCode, int entryCount, long firstRowId, long endRowId, long address) {
+        this.minCode = minCode;
+        this.maxCode = maxCode;
+        this.entryCount = entryCount;
+        this.firstRowId = firstRowId;
+        filterWordCount = Math.ceilDiv(entryCount * FILTER_BITS_PER_ENTRY, Long.SIZE);
+        int bucketBits = Math.max(1, countBits(entryCount - 1) - ENTRIES_PER_BUCKET_SHIFT);
+        bucketShift = Math.max(1, countBits(maxCode - minCode) - bucketBits);
+        codeBytes = Math.ceilDiv(bucketShift, Byte.SIZE);
+        rowIdBytes = Math.ceilDiv(countBits(endRowId - firstRowId), Byte.SIZE);
+        filterAddress = address;
+        directoryAddress = address + (long) filterWordCount * Long.BYTES;
+        entriesAddress = directoryAddress + (getBucketCount() + 1L) * Short.BYTES;
+    }
+
+    private static int countBits(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value);
+    }
+
+    int getBucketCount() {
+        return getBucket(maxCode) + 1;
+    }
+
+    int getBucket(long code) {
+        return (int) ((code - minCode) >>> bucketShift);
+    }
+
+    long getCodeOffset(long code) {
+        return (code - minCode) & ((1L << bucketShift) - 1);
+    }
+
+    long getEndAddress() {
+        return getEntryAddress(entryCount);
+    }
+
+    long getFilterWordAddress(long hash) {
+        return filterAddress + (long) CodeHashes.getFilterWordIndex(hash, filterWordCount) * Long.BYTES;
+    }
+
+    /** The 32 bits at this address are the indexes of the bucket's first entry and of the next bucket's. */
+    long getDirectoryAddress(int bucket) {
+        return directoryAddress + (long) bucket * Short.BYTES;
+    }
+
+    long getEntryAddress(int entryIndex) {
+        return entriesAddress + (long) entryIndex * (codeBytes + rowIdBytes);
+    }
+
+    long readCodeOffset(int entryIndex) {
+        return readInteger(getEntryAddress(entryIndex), codeBytes);
+    }
+
+    long readRowId(int entryIndex) {
+        return firstRowId + readInteger(getEntryAddress(entryIndex) + codeBytes, rowIdBytes);
+    }
+
+    private static long readInteger(long address, int byteCount) {
+        return NativeMemory.getLong(address) & (-1L >>> (Long.SIZE - byteCount * Byte.SIZE));
+    }
+
+    /** Returns the index of the first entry from {@code start} to {@code end} whose offset is at least {@code codeOffset}. */
+    int findFirstEntry(int start, int end, long codeOffset) {
+        int low = start;
+        int high = end;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            boolean isBelow = readCodeOffset(middle) < codeOffset;
+            low = isBelow ? middle + 1 : low;
+            high = isBelow ? high : middle;
+        }
+        return low;
+    }
+
+    void decodeEntries(PairArray target) {
+        for (int bucket = 0; bucket < getBucketCount(); bucket++) {
+            int bounds = NativeMemory.getInt(getDirectoryAddress(bucket));
+            long bucketCode = minCode + ((long) bucket << bucketShift);
+            for (int entryIndex = bounds & 0xFFFF; entryIndex < bounds >>> Short.SIZE; entryIndex++) {
+                target.addPair(bucketCode + readCodeOffset(entryIndex), readRowId(entryIndex));
+            }
+        }
+    }
+}

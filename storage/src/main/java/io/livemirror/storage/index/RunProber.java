@@ -1,0 +1,132 @@
+package io.livemirror.storage.index;
+
+import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.storage.memory.PairArray;
+import java.util.Arrays;
+
+/**
+ * Looks up a batch of codes in all runs of a table. Each stage first computes addresses and then reads them in a loop
+ * without branches, so that a batch waits for three rounds of overlapping cache misses and not for one miss per step.
+ * When the reads turn out to wait for the disk, each stage asks the kernel for all its pages at once. For one thread.
+ */
+public final class RunProber {
+    /** A stage that takes this long per read has had major page faults. */
+    private static final long DISK_READ_NANOS = 10_000;
+
+    private static final long MIN_DISK_STALL_NANOS = 200_000;
+    private static final int READ_AHEAD_BATCH_COUNT = 2_000;
+    /** Consecutive slow batches that turn read-ahead on. One alone is usually a descheduled thread. */
+    private static final int SLOW_BATCH_THRESHOLD = 3;
+
+    private RunPartition[] partitions = new RunPartition[64];
+    private int[] codeIndexes = new int[64];
+    private long[] addresses = new long[64];
+    private long[] values = new long[64];
+    private int[] bucketBounds = new int[64];
+    private int candidateCount;
+    private int slowBatchCount;
+    private int readAheadBatchCount;
+
+    /** Adds a (code index, row id) pair to {@code matches} for each entry of one of {@code codes[indexes[0..count)]}. */
+    public void findEntries(IndexRun[] runs, long[] codes, int[] indexes, int count, PairArray matches) {
+        collectCandidates(runs, codes, indexes, count);
+        if (candidateCount == 0) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        readAddresses();
+        applyFilters(codes);
+        readAddresses();
+        for (int index = 0; index < candidateCount; index++) {
+            int bounds = (int) values[index];
+            bucketBounds[index] = bounds;
+            addresses[index] = partitions[index].getEntryAddress(((bounds & 0xFFFF) + (bounds >>> Short.SIZE)) >>> 1);
+        }
+        readAddresses();
+        updateReadAhead(System.nanoTime() - startNanos);
+        collectMatches(codes, matches);
+    }
+
+    private void collectCandidates(IndexRun[] runs, long[] codes, int[] indexes, int count) {
+        candidateCount = 0;
+        for (int index = 0; index < count; index++) {
+            long code = codes[indexes[index]];
+            long hash = CodeHashes.computeHash(code);
+            for (IndexRun run : runs) {
+                RunPartition[] runPartitions = run.getPartitions();
+                // Entries with one code can continue in the next partition.
+                for (int partitionIndex = run.findPartitionIndex(code);
+                        partitionIndex < runPartitions.length && runPartitions[partitionIndex].minCode <= code;
+                        partitionIndex++) {
+                    RunPartition partition = runPartitions[partitionIndex];
+                    addCandidate(partition, indexes[index], partition.getFilterWordAddress(hash));
+                    if (partition.maxCode > code) {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    private void addCandidate(RunPartition partition, int codeIndex, long address) {
+        if (candidateCount == partitions.length) {
+            int capacity = 2 * candidateCount;
+            partitions = Arrays.copyOf(partitions, capacity);
+            codeIndexes = Arrays.copyOf(codeIndexes, capacity);
+            addresses = Arrays.copyOf(addresses, capacity);
+            values = new long[capacity];
+            bucketBounds = new int[capacity];
+        }
+        partitions[candidateCount] = partition;
+        codeIndexes[candidateCount] = codeIndex;
+        addresses[candidateCount++] = address;
+    }
+
+    private void readAddresses() {
+        for (int index = 0; readAheadBatchCount > 0 && index < candidateCount; index++) {
+            NativeMemory.adviseRange(addresses[index], Long.BYTES, NativeMemory.Advice.WILL_NEED);
+        }
+        for (int index = 0; index < candidateCount; index++) {
+            values[index] = NativeMemory.getLong(addresses[index]);
+        }
+    }
+
+    private void applyFilters(long[] codes) {
+        int keptCount = 0;
+        for (int index = 0; index < candidateCount; index++) {
+            long code = codes[codeIndexes[index]];
+            long mask = CodeHashes.getFilterMask(CodeHashes.computeHash(code));
+            if ((values[index] & mask) == mask) {
+                RunPartition partition = partitions[index];
+                partitions[keptCount] = partition;
+                codeIndexes[keptCount] = codeIndexes[index];
+                addresses[keptCount++] = partition.getDirectoryAddress(partition.getBucket(code));
+            }
+        }
+        candidateCount = keptCount;
+    }
+
+    private void collectMatches(long[] codes, PairArray matches) {
+        for (int index = 0; index < candidateCount; index++) {
+            RunPartition partition = partitions[index];
+            long codeOffset = partition.getCodeOffset(codes[codeIndexes[index]]);
+            int end = bucketBounds[index] >>> Short.SIZE;
+            for (int entryIndex = partition.findFirstEntry(bucketBounds[index] & 0xFFFF, end, codeOffset);
+                    entryIndex < end && partition.readCodeOffset(entryIndex) == codeOffset;
+                    entryIndex++) {
+                matches.addPair(codeIndexes[index], partition.readRowId(entryIndex));
+            }
+        }
+    }
+
+    /** Read-ahead costs a system call per read, so it lapses until reads are slow again. */
+    private void updateReadAhead(long elapsedNanos) {
+        boolean isSlow = elapsedNanos > Math.max(MIN_DISK_STALL_NANOS, candidateCount * DISK_READ_NANOS);
+        slowBatchCount = isSlow ? slowBatchCount + 1 : 0;
+        if (readAheadBatchCount > 0) {
+            readAheadBatchCount--;
+        } else if (slowBatchCount >= SLOW_BATCH_THRESHOLD) {
+            readAheadBatchCount = READ_AHEAD_BATCH_COUNT;
+        }
+    }
+}

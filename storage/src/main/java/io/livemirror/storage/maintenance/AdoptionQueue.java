@@ -1,0 +1,108 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.TableStore;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uploaded objects of one table that a follower has yet to adopt. Adopting any object whose timestamp the horizon has
+ * reached is correct, in any order; skipping those that later ones have replaced only saves work.
+ */
+final class AdoptionQueue {
+    private final SourceContext context;
+    private final TableStore table;
+    private final List<RangeObject> files = new ArrayList<>();
+    private final List<RangeObject> runs = new ArrayList<>();
+
+    AdoptionQueue(SourceContext context, TableStore table) {
+        this.context = context;
+        this.table = table;
+    }
+
+    void addObject(RangeObject object) {
+        if (object.endRowId() > table.getNextRowId()) {
+            throw new IllegalStateException("%s is beyond nextRowId=%d of tableId=%d and sourceId=%d"
+                    .formatted(object, table.getNextRowId(), table.getId(), context.sourceId()));
+        }
+        boolean isRun = object.name().kind() == ObjectName.Kind.INDEX;
+        List<RangeObject> queue = isRun ? runs : files;
+        if ((isRun ? needsRun(object) : needsFile(object))
+                && queue.stream().noneMatch(queued -> replaces(queued, object))) {
+            queue.removeIf(queued -> replaces(object, queued));
+            queue.add(object);
+        }
+    }
+
+    boolean isEmpty() {
+        return files.isEmpty() && runs.isEmpty();
+    }
+
+    void clear() {
+        files.clear();
+        runs.clear();
+    }
+
+    @Nullable
+    Task pollFileAdoption() {
+        for (Iterator<RangeObject> iterator = files.iterator(); iterator.hasNext(); ) {
+            RangeObject object = iterator.next();
+            List<RowGroup> sources = findSources(object);
+            if (!needsFile(object)) {
+                iterator.remove();
+            } else if (isReadable(object) && sources.stream().noneMatch(RowGroup::isReserved)) {
+                iterator.remove();
+                return new FileAdoptionTask(context, table, sources, object);
+            }
+        }
+        return null;
+    }
+
+    @Nullable
+    Task pollRunAdoption() {
+        runs.removeIf(object -> !needsRun(object));
+        for (RangeObject object : runs) {
+            if (isReadable(object)) {
+                runs.remove(object);
+                return IndexRunTask.createAdoption(context, table, object);
+            }
+        }
+        return null;
+    }
+
+    private boolean isReadable(RangeObject object) {
+        return object.timestamp() <= context.snapshots().getHorizon();
+    }
+
+    private List<RowGroup> findSources(RangeObject object) {
+        return table.getVersion().groups().findOverlapping(object.firstRowId(), object.endRowId());
+    }
+
+    private boolean needsFile(RangeObject object) {
+        return findSources(object).stream().anyMatch(group -> !isAtLeastAsNew(group.getObject(), object));
+    }
+
+    private boolean needsRun(RangeObject object) {
+        for (IndexRun run : table.getVersion().runs()) {
+            RangeObject held = run.getObject();
+            if (held != null && replaces(held, object)) {
+                return false;
+            }
+        }
+        return object.endRowId() > table.getVersion().epochs().getFirst().floorRowId();
+    }
+
+    private static boolean replaces(RangeObject object, RangeObject other) {
+        return isAtLeastAsNew(object, other) && object.containsRange(other.firstRowId(), other.endRowId());
+    }
+
+    private static boolean isAtLeastAsNew(@Nullable RangeObject object, RangeObject other) {
+        return object != null && object.name().compareTo(other.name()) >= 0;
+    }
+}

@@ -1,0 +1,31 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.TableStore;
+import java.io.IOException;
+import java.util.List;
+
+/** Replaces the row groups that overlap the range of a file that another replica uploaded. */
+final class FileAdoptionTask extends RowGroupReplacement {
+    private final RangeObject object;
+
+    FileAdoptionTask(SourceContext context, TableStore table, List<RowGroup> sources, RangeObject object) {
+        super(context, table, sources);
+        this.object = object;
+    }
+
+    @Override
+    protected RowGroup createTarget() throws IOException {
+        FileData file = FileData.openObject(context.objects(), object.name());
+        return RowGroup.createForAdoptedFile(file, object, timestamp, sources);
+    }
+
+    @Override
+    protected void recordInstall(RowGroup installed) {
+        table.recordInstall(object.name().kind() == ObjectName.Kind.REWRITE, 0);
+    }
+}

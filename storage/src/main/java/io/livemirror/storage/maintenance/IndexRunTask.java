@@ -1,0 +1,148 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.index.IndexRunWriter;
+import io.livemirror.storage.index.KeyCoder;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.ObjectOutput;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.rowgroup.Bitmaps;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowSelection;
+import io.livemirror.storage.snapshot.RowGroupList;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.TableStore;
+import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Adds one run to a table's primary index: built from key columns, merged from other runs, or adopted. */
+public final class IndexRunTask implements Task {
+    private final TableStore table;
+    private final RunSupplier supplier;
+    private final @Nullable UploaderRole announcer;
+    private @Nullable IndexRun run;
+
+    private interface RunSupplier {
+        IndexRun createRun() throws IOException;
+    }
+
+    private interface EntryWriter {
+        void writeEntries(IndexRunWriter writer, long timestamp) throws IOException;
+    }
+
+    /** Runs are uploaded in {@code term} and announced through {@code role}, or are local if those are null. */
+    public record Destination(
+            @Nullable UploaderRole role, @Nullable UploadTerm term) {
+        public static final Destination LOCAL = new Destination(null, null);
+    }
+
+    private IndexRunTask(TableStore table, RunSupplier supplier, @Nullable UploaderRole announcer) {
+        this.table = table;
+        this.supplier = supplier;
+        this.announcer = announcer;
+    }
+
+    /** Indexes the rows from the end of the covered ones to {@code endRowId}, which ends a sealed row group. */
+    public static IndexRunTask createBuild(
+            SourceContext context, TableStore table, long endRowId, Destination destination) {
+        long firstRowId = table.getVersion().coveredEndRowId();
+        List<RowGroup> groups = table.getVersion().groups().findOverlapping(firstRowId, endRowId);
+        KeyCoder coder = table.getVersion().keyCoder();
+        int expectedCount = groups.stream().mapToInt(RowGroup::getLiveRowCount).sum();
+        return createWrite(context, table, firstRowId, endRowId, destination, (writer, timestamp) -> {
+            PairArray entries = new PairArray(expectedCount + expectedCount / 4);
+            for (RowGroup group : groups) {
+                try (RowSelection selection = group.selectUndeletedRows(timestamp, firstRowId)) {
+                    coder.collectEntries(selection, entries);
+                }
+            }
+            writer.writeEntries(entries);
+        });
+    }
+
+    /** Merges {@code runs}, whose ranges leave no gap, without the entries of the rows that are deleted at the horizon. */
+    static IndexRunTask createMerge(
+            SourceContext context, TableStore table, List<IndexRun> runs, Destination destination) {
+        RowGroupList groups = table.getVersion().groups();
+        long endRowId = runs.stream().mapToLong(IndexRun::getEndRowId).max().orElseThrow();
+        return createWrite(
+                context,
+                table,
+                runs.getFirst().getFirstRowId(),
+                endRowId,
+                destination,
+                (writer, timestamp) -> writer.mergeRuns(runs, createUndeletedFilter(groups, timestamp)));
+    }
+
+    static IndexRunTask createAdoption(SourceContext context, TableStore table, RangeObject object) {
+        return new IndexRunTask(table, () -> IndexRun.openObject(context.objects(), object), null);
+    }
+
+    private static IndexRunTask createWrite(
+            SourceContext context,
+            TableStore table,
+            long firstRowId,
+            long endRowId,
+            Destination destination,
+            EntryWriter entryWriter) {
+        long timestamp = context.snapshots().getHorizon();
+        RunSupplier supplier = () -> {
+            try (ObjectOutput output = context.objects().createOutput()) {
+                IndexRunWriter writer = new IndexRunWriter(output, firstRowId, endRowId);
+                entryWriter.writeEntries(writer, timestamp);
+                writer.finishRun();
+                if (destination.term == null) {
+                    return new IndexRun(output.mapLocally(), null, "local index run of sourceId=" + context.sourceId());
+                }
+                ObjectName name = context.objects().uploadObject(output, destination.term, ObjectName.Kind.INDEX);
+                return IndexRun.openObject(context.objects(), new RangeObject(name, firstRowId, endRowId, timestamp));
+            }
+        };
+        return new IndexRunTask(table, supplier, destination.role);
+    }
+
+    private static LongPredicate createUndeletedFilter(RowGroupList groups, long timestamp) {
+        IdentityHashMap<RowGroup, long[]> bitmaps = new IdentityHashMap<>();
+        return rowId -> {
+            RowGroup group = groups.findGroup(rowId);
+            int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
+            if (group == null || rowIndex < 0) {
+                return false;
+            }
+            long[] words = bitmaps.get(group);
+            if (words == null) {
+                words = group.copyUndeletedBits(timestamp, group.getFirstRowId(), group.getEndRowId());
+                bitmaps.put(group, words);
+            }
+            return Bitmaps.isSet(words, rowIndex);
+        };
+    }
+
+    @Override
+    public void prepare() throws IOException {
+        run = supplier.createRun();
+    }
+
+    @Override
+    public void install() {
+        if (run != null && !table.isClosed()) {
+            table.addRun(run);
+            if (announcer != null) {
+                announcer.recordUpload(table.getId(), run.getObject());
+            }
+            run = null;
+        }
+    }
+
+    @Override
+    public void release() {
+        if (run != null) {
+            run.close();
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.livemirror.storage.maintenance;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one job at a time, and pauses after a failure. */
+final class JobSlot {
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final MaintenanceContext context;
+    private final Runnable onFinished;
+    private boolean isRunning;
+    private boolean hasFailed;
+    private long finishedNanos;
+
+    JobSlot(MaintenanceContext context, Runnable onFinished) {
+        this.context = context;
+        this.onFinished = onFinished;
+    }
+
+    boolean isRunning() {
+        return isRunning;
+    }
+
+    /** Returns whether the last job failed. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    boolean isReady(long nowNanos) {
+        return !isRunning && !(hasFailed && nowNanos - finishedNanos < RETRY_DELAY_NANOS);
+    }
+
+    void submitTask(@Nullable Task task) {
+        if (task == null) {
+            return;
+        }
+        isRunning = true;
+        context.jobs().submitTask(task, failure -> {
+            isRunning = false;
+            // A replica that is catching up finds that announced files have since been replaced.
+            hasFailed = failure != null
+                    && !(failure instanceof NoSuchFileException
+                            && context.role().getTermNumber() == 0);
+            finishedNanos = context.source().clock().getMonotonicNanos();
+            onFinished.run();
+        });
+    }
+
+    /** Submits {@code task}, whose rewrite permit the caller has acquired. The permit is returned with the task. */
+    void submitRewrite(Task task) {
+        submitTask(new Task() {
+            @Override
+            public void prepare() throws IOException {
+                task.prepare();
+            }
+
+            @Override
+            public void install() {
+                task.install();
+            }
+
+            @Override
+            public void release() {
+                task.release();
+                context.rewritePermits().release();
+            }
+        });
+    }
+}

@@ -1,0 +1,192 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.memory.MemoryBudget;
+import io.livemirror.storage.memory.MemoryBudget.Pressure;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.snapshot.PinSet;
+import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.SourceTables;
+import io.livemirror.storage.table.TableStore;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/** Visits the tables of one store on the replay thread, one per step, to collect garbage and to start jobs. */
+public final class MaintenanceScheduler {
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    private static final long PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A table without changes or jobs for this long is visited only in every 32nd round, unless memory is short. */
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final int IDLE_ROUND_INTERVAL = 32;
+    /** Most pins end sooner than this, so their write buffers are not worth spilling while memory is plentiful. */
+    private static final long PINNED_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(15);
+    /** A source spills its history only if it has this fraction of the node's, so that idle ones write no tiny files. */
+    private static final int MIN_HISTORY_SHARE_DIVISOR = 256;
+
+    private final MaintenanceContext context;
+    private final SourceContext source;
+    private final SourceTables tables;
+    private final Map<TableStore, TableEntry> entries = new LinkedHashMap<>();
+    private final SequencedSet<TableEntry> dueEntries = new LinkedHashSet<>();
+    private final JobSlot historySpillSlot;
+    private final JobSlot bufferSpillSlot;
+    private long checkpointTimestamp = Long.MAX_VALUE;
+    private long lastRoundNanos;
+    private long roundCount;
+    private long accountedHistoryBytes;
+
+    private final class TableEntry {
+        final TableStore table;
+        final TableMaintenance maintenance;
+        long lastActiveNanos;
+        long historyBytes;
+
+        TableEntry(TableStore table) {
+            this.table = table;
+            maintenance = new TableMaintenance(context, table, this::requestVisit);
+        }
+
+        void requestVisit() {
+            lastActiveNanos = source.clock().getMonotonicNanos();
+            dueEntries.add(this);
+        }
+    }
+
+    public MaintenanceScheduler(MaintenanceContext context, SourceTables tables) {
+        this.context = context;
+        this.tables = tables;
+        source = context.source();
+        historySpillSlot = new JobSlot(context, this::requestRound);
+        bufferSpillSlot = new JobSlot(context, this::startBufferSpill);
+        lastRoundNanos = source.clock().getMonotonicNanos();
+    }
+
+    /** Makes chains keep the rows that are deleted after {@code timestamp}, for the next incremental checkpoint. */
+    public void setCheckpointTimestamp(long timestamp) {
+        checkpointTimestamp = timestamp;
+    }
+
+    public void addAdoption(int tableId, RangeObject object) {
+        TableStore table = tables.findTable(tableId);
+        if (table != null) {
+            TableEntry entry = getEntry(table);
+            entry.maintenance.addAdoption(object);
+            if (entry.maintenance.hasAdoptions()) {
+                entry.requestVisit();
+            }
+        }
+    }
+
+    public boolean isFlushing() {
+        return entries.values().stream().anyMatch(entry -> entry.maintenance.isFlushing());
+    }
+
+    /** Does one bounded step, and returns whether more is due. */
+    public boolean doStep(boolean isCheckpointWaiting) {
+        long nowNanos = source.clock().getMonotonicNanos();
+        long intervalNanos = source.budget().getPressure().isAtLeast(Pressure.HIGH)
+                ? PRESSURE_ROUND_INTERVAL_NANOS
+                : ROUND_INTERVAL_NANOS;
+        if (nowNanos - lastRoundNanos >= intervalNanos) {
+            lastRoundNanos = nowNanos;
+            startRound(nowNanos);
+        }
+        if (!dueEntries.isEmpty()) {
+            visitTable(dueEntries.removeFirst(), nowNanos, isCheckpointWaiting);
+        }
+        return !dueEntries.isEmpty();
+    }
+
+    /** Makes every table due. */
+    public void requestRound() {
+        tables.getTables().forEach(table -> getEntry(table).requestVisit());
+    }
+
+    private TableEntry getEntry(TableStore table) {
+        return entries.computeIfAbsent(table, TableEntry::new);
+    }
+
+    private void startRound(long nowNanos) {
+        entries.keySet().removeIf(TableStore::isClosed);
+        boolean visitsAll = ++roundCount % IDLE_ROUND_INTERVAL == 0
+                || source.budget().getPressure().isAtLeast(Pressure.HIGH);
+        long historyBytes = 0;
+        for (TableStore table : tables.getTables()) {
+            TableEntry entry = getEntry(table);
+            if (table.pollChanged()) {
+                entry.lastActiveNanos = nowNanos;
+            }
+            if (visitsAll || nowNanos - entry.lastActiveNanos < IDLE_NANOS) {
+                dueEntries.add(entry);
+            }
+            historyBytes += entry.historyBytes;
+        }
+        source.snapshots().releaseUnpinnedParts();
+        List<RetiredGroup> retiredGroups = source.snapshots().getRetiredParts().listGroups();
+        if (!retiredGroups.isEmpty()) {
+            historyBytes +=
+                    new HistoryCollector(source, source.snapshots().capturePins()).collectRetiredGroups(retiredGroups);
+            startBufferSpill();
+        }
+        accountHistory(historyBytes);
+        startHistorySpill(nowNanos);
+    }
+
+    private void visitTable(TableEntry entry, long nowNanos, boolean isCheckpointWaiting) {
+        if (entry.table.isClosed()) {
+            return;
+        }
+        PinSet pins = source.snapshots().capturePins();
+        pins.addGlobalPin(checkpointTimestamp);
+        HistoryCollector collector = new HistoryCollector(source, pins);
+        entry.historyBytes = collector.collectTable(entry.table);
+        if (entry.maintenance.startJobs(nowNanos, isCheckpointWaiting) || collector.isExhausted()) {
+            dueEntries.add(entry);
+        }
+    }
+
+    private void startHistorySpill(long nowNanos) {
+        MemoryBudget budget = source.budget();
+        if (budget.isHistoryOverLimit()
+                && historySpillSlot.isReady(nowNanos)
+                && accountedHistoryBytes > budget.getHistoryAccount().getUsedBytes() / MIN_HISTORY_SHARE_DIVISOR) {
+            historySpillSlot.submitTask(new HistorySpillTask(source, tables.getTables()));
+            entries.values().forEach(entry -> entry.historyBytes = 0);
+            accountHistory(0);
+        }
+    }
+
+    private void startBufferSpill() {
+        long nowNanos = source.clock().getMonotonicNanos();
+        if (!bufferSpillSlot.isReady(nowNanos)) {
+            return;
+        }
+        long retentionNanos = switch (source.budget().getPressure()) {
+            case LOW -> PINNED_BUFFER_RETENTION_NANOS;
+            case MEDIUM -> PINNED_BUFFER_RETENTION_NANOS / 5;
+            case HIGH, EXHAUSTED -> PINNED_BUFFER_RETENTION_NANOS / 50;
+        };
+        for (RetiredGroup retired : source.snapshots().getRetiredParts().listGroups()) {
+            if (retired.group().isInMemory()
+                    && !retired.group().isReserved()
+                    && nowNanos - retired.retiredNanos() >= retentionNanos) {
+                bufferSpillSlot.submitTask(new BufferSpillTask(source, retired.group()));
+                return;
+            }
+        }
+    }
+
+    private void accountHistory(long heapBytes) {
+        source.budget().getHistoryAccount().addHeapBytes(heapBytes - accountedHistoryBytes);
+        accountedHistoryBytes = heapBytes;
+    }
+
+    public void close() {
+        accountHistory(0);
+    }
+}

@@ -1,0 +1,92 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.TableStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces consecutive row groups with one file. Flush, rewrite, merge and adoption are all this operation.
+ *
+ * <p>Deletes keep arriving at the sources while the file is prepared. Their chains are not trimmed meanwhile, and the
+ * replay thread copies what is left of them in the same step in which it swaps the row groups, so no delete can be lost.
+ * The primary index is not involved, because row ids do not change.
+ */
+public abstract class RowGroupReplacement implements Task {
+    protected final SourceContext context;
+    protected final TableStore table;
+    protected final List<RowGroup> sources;
+    /** The horizon at the start. The new row group serves the snapshots from there on. */
+    protected final long timestamp;
+
+    private @Nullable RowGroup target;
+    private long copiedThroughTimestamp;
+    private boolean isInstalled;
+
+    protected RowGroupReplacement(SourceContext context, TableStore table, List<RowGroup> sources) {
+        this.context = context;
+        this.table = table;
+        this.sources = List.copyOf(sources);
+        timestamp = context.snapshots().getHorizon();
+        this.sources.forEach(source -> source.setReserved(true));
+    }
+
+    /** Returns the new row group as of {@link #timestamp}, or null if it would have no rows. */
+    protected abstract @Nullable RowGroup createTarget() throws IOException;
+
+    protected abstract void recordInstall(RowGroup installed);
+
+    /** Returns the prepared row group, or null if there is none. */
+    public final @Nullable RowGroup getTarget() {
+        return target;
+    }
+
+    @Override
+    public final void prepare() throws IOException {
+        target = createTarget();
+        // The chains are complete through the watermark. Copying that much here keeps the install step short.
+        copiedThroughTimestamp = context.snapshots().getWatermark();
+        if (target != null) {
+            target.copyDeletions(sources, timestamp, copiedThroughTimestamp);
+        }
+    }
+
+    @Override
+    public final void install() {
+        if (table.isClosed()) {
+            return;
+        }
+        List<RowGroup> added = new ArrayList<>();
+        if (target != null) {
+            target.copyDeletions(sources, copiedThroughTimestamp, Long.MAX_VALUE);
+            added.add(target);
+            addRemainders(target, added);
+            recordInstall(target);
+        }
+        table.replaceGroups(sources, added);
+        isInstalled = true;
+    }
+
+    /** Another replica's file can begin or end inside a local row group, whose other rows stay where they are. */
+    private void addRemainders(RowGroup file, List<RowGroup> added) {
+        RowGroup first = sources.getFirst();
+        if (first.getFirstRowId() < file.getFirstRowId()) {
+            added.add(first.createPart(first.getFirstRowId(), file.getFirstRowId(), timestamp));
+        }
+        RowGroup last = sources.getLast();
+        if (Math.min(last.getEndRowId(), table.getNextRowId()) > file.getEndRowId()) {
+            added.add(last.createPart(file.getEndRowId(), last.getEndRowId(), timestamp));
+        }
+    }
+
+    @Override
+    public void release() {
+        sources.forEach(source -> source.setReserved(false));
+        if (target != null && !isInstalled) {
+            target.getData().releaseReference();
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.memory.MemoryBudget.Pressure;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.TableStore;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the background jobs of one table: at most one flush or adoption, one rewrite and two index jobs at a time. */
+final class TableMaintenance {
+    /** How long sealed buffers wait for their rows to die before a flush, while memory is plentiful. */
+    private static final long BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** After this long, buffers are flushed although the horizon has not passed them. */
+    private static final long STALLED_HORIZON_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long REWRITE_PLANNING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int MIN_SEALED_BUFFER_BYTES = 1 << 16;
+    private static final int SHRINK_STEP_PAGE_COUNT = 16;
+    private static final int MAX_HASH_BYTES_PER_RUN_ROW = 80;
+
+    private final MaintenanceContext context;
+    private final SourceContext source;
+    private final StorageConfiguration configuration;
+    private final TableStore table;
+    private final AdoptionQueue adoptions;
+    private final JobSlot flushSlot;
+    private final JobSlot localFlushSlot;
+    private final JobSlot rewriteSlot;
+    private final JobSlot indexSlot;
+    private final JobSlot localIndexSlot;
+    private final JobSlot indexMergeSlot;
+    private boolean hasWaitingBuffers;
+    private long waitingSinceNanos;
+    private long nextRewritePlanningNanos;
+
+    TableMaintenance(MaintenanceContext context, TableStore table, Runnable onJobFinished) {
+        this.context = context;
+        this.table = table;
+        source = context.source();
+        configuration = source.configuration();
+        adoptions = new AdoptionQueue(source, table);
+        flushSlot = new JobSlot(context, onJobFinished);
+        localFlushSlot = new JobSlot(context, onJobFinished);
+        rewriteSlot = new JobSlot(context, onJobFinished);
+        indexSlot = new JobSlot(context, onJobFinished);
+        localIndexSlot = new JobSlot(context, onJobFinished);
+        indexMergeSlot = new JobSlot(context, onJobFinished);
+        nextRewritePlanningNanos = source.clock().getMonotonicNanos();
+    }
+
+    void addAdoption(RangeObject object) {
+        adoptions.addObject(object);
+    }
+
+    boolean hasAdoptions() {
+        return !adoptions.isEmpty();
+    }
+
+    /** Returns whether a job is replacing row groups that a checkpoint might have to flush. */
+    boolean isFlushing() {
+        return flushSlot.isRunning() || localFlushSlot.isRunning();
+    }
+
+    /** Returns whether it should be called again at once. */
+    boolean startJobs(long nowNanos, boolean isCheckpointWaiting) {
+        Pressure pressure = source.budget().getPressure();
+        UploadTerm term = context.role().findActiveTerm();
+        if (context.role().getTermNumber() != 0) {
+            adoptions.clear();
+        }
+        if (term == null) {
+            startAdoptions(nowNanos);
+        } else {
+            if (!isCheckpointWaiting && flushSlot.isReady(nowNanos)) {
+                startFlush(term, pressure, nowNanos);
+            }
+            startIndexJobs(new IndexRunTask.Destination(context.role(), term), pressure, nowNanos);
+            startRewrite(term, nowNanos);
+        }
+        if (pressure.isAtLeast(Pressure.HIGH)) {
+            startLocalSpills(term == null, pressure, nowNanos);
+        }
+        RecentKeyTable recentKeys = table.getRecentKeys();
+        boolean isOversized =
+                recentKeys.getByteSize() > (long) MAX_HASH_BYTES_PER_RUN_ROW * configuration.indexRunRowCount();
+        return (isOversized || pressure.isAtLeast(Pressure.MEDIUM)) && recentKeys.shrinkPages(SHRINK_STEP_PAGE_COUNT);
+    }
+
+    private void startAdoptions(long nowNanos) {
+        if (flushSlot.isReady(nowNanos)) {
+            flushSlot.submitTask(adoptions.pollFileAdoption());
+        }
+        if (indexSlot.isReady(nowNanos)) {
+            indexSlot.submitTask(adoptions.pollRunAdoption());
+        }
+    }
+
+    private void startFlush(UploadTerm term, Pressure pressure, long nowNanos) {
+        sealBufferIfNeeded(pressure);
+        Predicate<RowGroup> isPending = group ->
+                table.isSealed(group) && !group.isReserved() && !context.role().isReferenceable(group.getObject());
+        List<RowGroup> pending = table.getGroups().stream().filter(isPending).toList();
+        if (!hasWaitingBuffers) {
+            waitingSinceNanos = nowNanos;
+        }
+        hasWaitingBuffers = !pending.isEmpty();
+        long flushEndRowId = hasWaitingBuffers ? chooseFlushEnd(pending, pressure, nowNanos - waitingSinceNanos) : 0;
+        if (flushEndRowId > 0) {
+            hasWaitingBuffers = false;
+            flushSlot.submitTask(planFlush(isPending.and(group -> group.getEndRowId() <= flushEndRowId), term));
+        }
+    }
+
+    /** Returns the row id below which pending row groups are flushed now, or 0. */
+    private long chooseFlushEnd(List<RowGroup> pending, Pressure pressure, long waitedNanos) {
+        long liveRowCount =
+                pending.stream().mapToLong(RowGroup::getLiveRowCount).sum();
+        if (pressure.isAtLeast(Pressure.HIGH)
+                || waitedNanos >= STALLED_HORIZON_NANOS
+                || liveRowCount >= configuration.maxFileRowCount() * 3L / 4
+                || !pending.getFirst().isInMemory()) {
+            return Long.MAX_VALUE;
+        }
+        // A flush drops only what is dead at the horizon, so rows that are newer than it would all be written.
+        long settledEndRowId =
+                table.getTimeline().findEndRowId(source.snapshots().getHorizon());
+        boolean isDue = pressure.isAtLeast(Pressure.MEDIUM) || waitedNanos >= BUFFER_RETENTION_NANOS;
+        return isDue && pending.getFirst().getEndRowId() <= settledEndRowId ? settledEndRowId : 0;
+    }
+
+    private void sealBufferIfNeeded(Pressure pressure) {
+        RowGroup last = table.getVersion().groups().getLast();
+        if (last != null
+                && (pressure == Pressure.EXHAUSTED
+                        || (pressure == Pressure.HIGH && last.getData().getByteSize() >= MIN_SEALED_BUFFER_BYTES))) {
+            table.sealBuffer();
+        }
+    }
+
+    private @Nullable Task planFlush(Predicate<RowGroup> needsFlush, @Nullable UploadTerm term) {
+        List<List<RowGroup>> plans = createPlanner().planFlushes(needsFlush);
+        return plans.isEmpty() ? null : new FileWriteTask(source, table, plans.getFirst(), context.role(), term);
+    }
+
+    private FilePlanner createPlanner() {
+        return new FilePlanner(table, configuration, source.snapshots().getHorizon());
+    }
+
+    /** Frees memory without the object store: on a follower whose uploader is behind, or while uploads fail. */
+    private void startLocalSpills(boolean isFollower, Pressure pressure, long nowNanos) {
+        if ((isFollower || flushSlot.hasFailed()) && !flushSlot.isRunning() && localFlushSlot.isReady(nowNanos)) {
+            sealBufferIfNeeded(pressure);
+            localFlushSlot.submitTask(planFlush(RowGroup::isInMemory, null));
+        }
+        if ((isFollower || indexSlot.hasFailed()) && !indexSlot.isRunning() && localIndexSlot.isReady(nowNanos)) {
+            localIndexSlot.submitTask(planIndexBuild(IndexRunTask.Destination.LOCAL, pressure));
+        }
+    }
+
+    private @Nullable Task planIndexBuild(IndexRunTask.Destination destination, Pressure pressure) {
+        int minRowCount = Math.max(1, configuration.indexRunRowCount() >> (pressure.ordinal() * pressure.ordinal()));
+        long endRowId = IndexPlanner.planBuild(table.getVersion(), minRowCount);
+        return endRowId == IndexPlanner.NO_BUILD
+                ? null
+                : IndexRunTask.createBuild(source, table, endRowId, destination);
+    }
+
+    private void startIndexJobs(IndexRunTask.Destination destination, Pressure pressure, long nowNanos) {
+        if (indexSlot.isReady(nowNanos) && !localIndexSlot.isRunning()) {
+            indexSlot.submitTask(planIndexBuild(destination, pressure));
+        }
+        if (table.getVersion().runs().length == 0 || !indexMergeSlot.isReady(nowNanos)) {
+            return;
+        }
+        long horizon = source.snapshots().getHorizon();
+        long undeletedRowCount = table.getGroups().stream()
+                .mapToLong(group -> group.countUndeletedRows(horizon))
+                .sum();
+        List<IndexRun> runs = IndexPlanner.planMerge(
+                table.getVersion(), undeletedRowCount, configuration.indexRunRowCount(), context.role());
+        if (!runs.isEmpty() && context.rewritePermits().tryAcquire()) {
+            indexMergeSlot.submitRewrite(IndexRunTask.createMerge(source, table, runs, destination));
+        }
+    }
+
+    private void startRewrite(UploadTerm term, long nowNanos) {
+        if (!rewriteSlot.isReady(nowNanos)
+                || nowNanos - nextRewritePlanningNanos < 0
+                || !context.rewritePermits().tryAcquire()) {
+            return;
+        }
+        List<RowGroup> files =
+                createPlanner().planRewrite(group -> context.role().isReferenceable(group.getObject()));
+        if (files.isEmpty()) {
+            context.rewritePermits().release();
+            nextRewritePlanningNanos = nowNanos + REWRITE_PLANNING_INTERVAL_NANOS;
+        } else {
+            rewriteSlot.submitRewrite(new FileWriteTask(source, table, files, context.role(), term));
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.object.UploadTerm;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether this replica is the uploader, and which objects its checkpoints may reference: its own uploads and those of the
+ * last committed checkpoint. An earlier uploader may be deleting any other object, so those are uploaded again.
+ */
+public final class UploaderRole {
+    private final List<Announcement.Upload> unannouncedUploads = new ArrayList<>();
+    private @Nullable UploadTerm term;
+    private @Nullable Set<ObjectName> committedNames = Set.of();
+
+    /** Returns the current term, or 0 on a follower. */
+    public long getTermNumber() {
+        return term == null ? 0 : term.getTerm();
+    }
+
+    public void setTermNumber(long termNumber) {
+        term = termNumber == 0 ? null : new UploadTerm(termNumber);
+        unannouncedUploads.clear();
+    }
+
+    /** Returns the term to upload in, or null on a follower and while the last checkpoint's objects are unknown. */
+    public @Nullable UploadTerm findActiveTerm() {
+        return committedNames == null ? null : term;
+    }
+
+    /** Sets the objects of the last committed checkpoint, or null while its manifest is being read. */
+    public void setCommittedNames(@Nullable Set<ObjectName> names) {
+        committedNames = names;
+    }
+
+    /** Returns whether the next checkpoint may reference {@code object}. */
+    public boolean isReferenceable(@Nullable RangeObject object) {
+        return object != null
+                && (object.name().uploadTerm() == getTermNumber()
+                        || (committedNames != null && committedNames.contains(object.name())));
+    }
+
+    long getNextObjectNumber() {
+        return term == null ? 0 : term.getNextNumber();
+    }
+
+    void recordUpload(int tableId, @Nullable RangeObject object) {
+        if (object != null && object.name().uploadTerm() == getTermNumber()) {
+            unannouncedUploads.add(new Announcement.Upload(tableId, object));
+        }
+    }
+
+    public void announceUploads(StoreListener listener) {
+        if (!unannouncedUploads.isEmpty()) {
+            byte[] announcement = Envelope.encodeJson(new Announcement(unannouncedUploads));
+            unannouncedUploads.clear();
+            listener.onFilesUploaded(getTermNumber(), announcement);
+        }
+    }
+}

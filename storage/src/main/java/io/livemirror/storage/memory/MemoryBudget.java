@@ -1,0 +1,73 @@
+package io.livemirror.storage.memory;
+
+import io.livemirror.storage.MemoryUsage;
+import java.util.concurrent.Executor;
+
+/** The memory that all stores of a node share. Thread-safe. */
+public final class MemoryBudget implements AutoCloseable {
+    private static final int HISTORY_LIMIT_DIVISOR = 8;
+
+    private final long limitBytes;
+    private final PagePool pages;
+    private final MemoryAccount bufferAccount;
+    private final MemoryAccount indexAccount;
+    private final MemoryAccount historyAccount;
+
+    /** How much of the budget is in use. Each level adds to the responses of the previous one. */
+    public enum Pressure {
+        /** Write buffers are kept for their full retention time, so that hot rows die in them. */
+        LOW,
+        /** Over 65%: write buffers are flushed as soon as the horizon has passed them. */
+        MEDIUM,
+        /** Over 85%: every replica writes buffers and keys to its own disk if nobody uploads them. */
+        HIGH,
+        /** Replay pauses. */
+        EXHAUSTED;
+
+        public boolean isAtLeast(Pressure level) {
+            return compareTo(level) >= 0;
+        }
+    }
+
+    public MemoryBudget(long limitBytes, Executor background) {
+        this.limitBytes = limitBytes;
+        pages = new PagePool(background);
+        bufferAccount = new MemoryAccount(pages);
+        indexAccount = new MemoryAccount(pages);
+        historyAccount = new MemoryAccount(pages);
+    }
+
+    public MemoryAccount getBufferAccount() {
+        return bufferAccount;
+    }
+
+    public MemoryAccount getIndexAccount() {
+        return indexAccount;
+    }
+
+    public MemoryAccount getHistoryAccount() {
+        return historyAccount;
+    }
+
+    public Pressure getPressure() {
+        double fraction = (double) (bufferAccount.getUsedBytes() + indexAccount.getUsedBytes()) / limitBytes;
+        if (fraction >= 1) {
+            return Pressure.EXHAUSTED;
+        }
+        return fraction > 0.85 ? Pressure.HIGH : fraction > 0.65 ? Pressure.MEDIUM : Pressure.LOW;
+    }
+
+    public boolean isHistoryOverLimit() {
+        return historyAccount.getUsedBytes() > limitBytes / HISTORY_LIMIT_DIVISOR;
+    }
+
+    public MemoryUsage getUsage() {
+        return new MemoryUsage(
+                limitBytes, bufferAccount.getUsedBytes(), indexAccount.getUsedBytes(), historyAccount.getUsedBytes());
+    }
+
+    @Override
+    public void close() {
+        pages.close();
+    }
+}

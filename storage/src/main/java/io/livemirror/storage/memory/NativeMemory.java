@@ -1,0 +1,85 @@
+package io.livemirror.storage.memory;
+
+import io.livemirror.core.encoding.Layouts;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unchecked access to native memory by address. Its owners track lifetimes themselves, because closing a shared arena
+ * interrupts and deoptimizes every thread that is inside a scan kernel.
+ */
+public final class NativeMemory {
+    private static final int OS_PAGE_BYTES = 4096;
+    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+    private static final @Nullable MethodHandle MADVISE = findMadvise();
+
+    /** Hints to the Linux kernel. Other systems ignore them. */
+    public enum Advice {
+        RANDOM_ACCESS(1),
+        WILL_NEED(3),
+        HUGE_PAGES(14);
+
+        private final int code;
+
+        Advice(int code) {
+            this.code = code;
+        }
+    }
+
+    private NativeMemory() {}
+
+    /** Returns the address of uninitialized memory, which the caller passes to {@link #freeBytes}. */
+    public static long allocateBytes(long byteCount) {
+        return UnsafeApi.allocateMemory(byteCount);
+    }
+
+    public static void freeBytes(long address) {
+        UnsafeApi.freeMemory(address);
+    }
+
+    public static MemorySegment getSegment(long address, long byteCount) {
+        return ADDRESS_SPACE.asSlice(address, byteCount);
+    }
+
+    /** Reads a little-endian value at any alignment. */
+    public static long getLong(long address) {
+        return ADDRESS_SPACE.get(Layouts.LONG, address);
+    }
+
+    public static int getInt(long address) {
+        return ADDRESS_SPACE.get(Layouts.INT, address);
+    }
+
+    public static void putLong(long address, long value) {
+        ADDRESS_SPACE.set(Layouts.LONG, address, value);
+    }
+
+    /** Applies {@code advice} to the pages that contain the range. The kernel may refuse it, which is harmless. */
+    public static void adviseRange(long address, long byteCount, Advice advice) {
+        if (MADVISE == null) {
+            return;
+        }
+        long pageAddress = address & -OS_PAGE_BYTES;
+        try {
+            int unusedStatus = (int) MADVISE.invokeExact(pageAddress, address + byteCount - pageAddress, advice.code);
+        } catch (Throwable e) {
+            throw new IllegalStateException("madvise failed for advice=" + advice, e);
+        }
+    }
+
+    private static @Nullable MethodHandle findMadvise() {
+        if (!"Linux".equals(System.getProperty("os.name"))) {
+            return null;
+        }
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("madvise"),
+                FunctionDescriptor.of(
+                        ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
+    }
+}

@@ -1,0 +1,88 @@
+package io.livemirror.storage.memory;
+
+import java.util.concurrent.Executor;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Fixed-size pages in slabs that use huge pages where the system has them. The first touch of a slab takes milliseconds,
+ * so once the pool is in real use, a background task prepares each slab before it is needed. Thread-safe.
+ */
+final class PagePool implements AutoCloseable {
+    static final int PAGE_BYTES = 1 << 16;
+
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
+    private static final int SLAB_BYTES = 8 << 20;
+    private static final int RESERVE_PAGE_COUNT = 2 * SLAB_BYTES / PAGE_BYTES;
+
+    private final Executor background;
+    private final LongArrayList freePages = new LongArrayList();
+    private final LongArrayList allocations = new LongArrayList();
+    private boolean isPreparingSlab;
+    private boolean isClosed;
+
+    PagePool(Executor background) {
+        this.background = background;
+    }
+
+    long allocatePage() {
+        long page;
+        boolean shouldPrepareSlab;
+        synchronized (this) {
+            if (freePages.isEmpty()) {
+                addSlab(allocateSlab());
+            }
+            page = freePages.removeAt(freePages.size() - 1);
+            shouldPrepareSlab = !isPreparingSlab && allocations.size() > 1 && freePages.size() < RESERVE_PAGE_COUNT;
+            isPreparingSlab |= shouldPrepareSlab;
+        }
+        if (shouldPrepareSlab) {
+            background.execute(this::prepareSlab);
+        }
+        return page;
+    }
+
+    synchronized void freePage(long page) {
+        freePages.addLong(page);
+    }
+
+    private void prepareSlab() {
+        long allocation = allocateSlab();
+        NativeMemory.getSegment(alignSlab(allocation), SLAB_BYTES).fill((byte) 0);
+        synchronized (this) {
+            isPreparingSlab = false;
+            if (isClosed) {
+                NativeMemory.freeBytes(allocation);
+            } else {
+                addSlab(allocation);
+            }
+        }
+    }
+
+    private static long allocateSlab() {
+        long allocation = NativeMemory.allocateBytes(SLAB_BYTES + HUGE_PAGE_BYTES);
+        NativeMemory.adviseRange(alignSlab(allocation), SLAB_BYTES, NativeMemory.Advice.HUGE_PAGES);
+        return allocation;
+    }
+
+    private static long alignSlab(long allocation) {
+        return (allocation + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+    }
+
+    private void addSlab(long allocation) {
+        allocations.addLong(allocation);
+        for (long offset = SLAB_BYTES - PAGE_BYTES; offset >= 0; offset -= PAGE_BYTES) {
+            freePages.addLong(alignSlab(allocation) + offset);
+        }
+    }
+
+    /** Frees the slabs, unless a page is still in use: a leak is better than a crash in a query that is being cancelled. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        if (freePages.size() == allocations.size() * (SLAB_BYTES / PAGE_BYTES)) {
+            allocations.forEachOrderedLong(NativeMemory::freeBytes);
+            allocations.clear();
+            freePages.clear();
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Off-heap memory, file mappings and the node's storage budget. */
+@NullMarked
+package io.livemirror.storage.memory;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,52 @@
+package io.livemirror.storage.object;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The name of a source's object, {@code TERM-NUMBER.KIND}. Names are never reused, and sort by when they were taken. */
+public record ObjectName(long uploadTerm, long number, Kind kind) implements Comparable<ObjectName> {
+    private static final Pattern PATTERN =
+            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|index|deletions|checkpoint)");
+    private static final Comparator<ObjectName> ORDER =
+            Comparator.comparingLong(ObjectName::uploadTerm).thenComparingLong(ObjectName::number);
+
+    /** What an object holds. */
+    public enum Kind {
+        /** A data file that holds rows of write buffers. */
+        FLUSH,
+        /** A data file that replaces other files. */
+        REWRITE,
+        INDEX,
+        DELETIONS,
+        CHECKPOINT
+    }
+
+    /** Returns the name that {@code text} spells, or null if it is not a name. */
+    @JsonCreator
+    public static @Nullable ObjectName parseName(String text) {
+        Matcher matcher = PATTERN.matcher(text);
+        if (!matcher.matches()) {
+            return null;
+        }
+        return new ObjectName(
+                Long.parseLong(matcher.group(1)),
+                Long.parseLong(matcher.group(2)),
+                Kind.valueOf(matcher.group(3).toUpperCase(Locale.ROOT)));
+    }
+
+    @Override
+    public int compareTo(ObjectName other) {
+        return ORDER.compare(this, other);
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return uploadTerm + "-" + number + "." + kind.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,131 @@
+package io.livemirror.storage.object;
+
+import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.DiskFile;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.memory.Mapping;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the content of one object in bounded memory: in a reused buffer, and in a local file if that overflows. */
+public final class ObjectOutput extends OutputStream {
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private final SpillDirectory directory;
+    private final Disk disk;
+    private final Path path;
+    private final MemorySegment buffer;
+    private final CRC32C flushedChecksum = new CRC32C();
+    private @Nullable DiskFile file;
+    private long flushedBytes;
+    private long bufferedBytes;
+
+    ObjectOutput(SpillDirectory directory, Disk disk, Path path) {
+        this.directory = directory;
+        this.disk = disk;
+        this.path = path;
+        buffer = directory.acquireBuffer();
+    }
+
+    public long getPosition() {
+        return flushedBytes + bufferedBytes;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        reserveBytes(1);
+        buffer.set(Layouts.BYTE, bufferedBytes++, (byte) value);
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) throws IOException {
+        writeSegment(MemorySegment.ofArray(source).asSlice(offset, length));
+    }
+
+    public void writeSegment(MemorySegment source) throws IOException {
+        long offset = 0;
+        while (offset < source.byteSize()) {
+            reserveBytes(1);
+            long length = Math.min(source.byteSize() - offset, buffer.byteSize() - bufferedBytes);
+            MemorySegment.copy(source, offset, buffer, bufferedBytes, length);
+            bufferedBytes += length;
+            offset += length;
+        }
+    }
+
+    /** Writes the low {@code byteCount} bytes of {@code value}, least significant first. */
+    public void writeInteger(long value, int byteCount) throws IOException {
+        reserveBytes(Long.BYTES);
+        buffer.set(Layouts.LONG, bufferedBytes, value);
+        bufferedBytes += byteCount;
+    }
+
+    /** Writes an unsigned LEB128 integer. */
+    public void writeVarint(long value) throws IOException {
+        reserveBytes(MAX_VARINT_BYTES);
+        long remaining = value;
+        while (remaining >>> 7 != 0) {
+            buffer.set(Layouts.BYTE, bufferedBytes++, (byte) (remaining | 0x80));
+            remaining >>>= 7;
+        }
+        buffer.set(Layouts.BYTE, bufferedBytes++, (byte) remaining);
+    }
+
+    /** Ends the content with the trailer of an {@link Envelope}. */
+    public void writeTrailer() throws IOException {
+        Envelope.updateChecksum(flushedChecksum, buffer.asSlice(0, bufferedBytes));
+        write(Envelope.createTrailer(flushedChecksum));
+    }
+
+    /** Maps the content as a local file, whose disk space is freed when the mapping closes. */
+    public Mapping mapLocally() throws IOException {
+        return Mapping.create(this::mapLocally);
+    }
+
+    public MemorySegment mapLocally(Arena arena) throws IOException {
+        flushBuffer();
+        return disk.mapFile(path, arena);
+    }
+
+    void uploadTo(ObjectStore objectStore, String key) throws IOException {
+        if (file == null) {
+            objectStore.put(key, buffer.asSlice(0, bufferedBytes));
+            return;
+        }
+        try (Mapping content = mapLocally()) {
+            objectStore.put(key, content.getSegment());
+        }
+    }
+
+    private void reserveBytes(int byteCount) throws IOException {
+        if (bufferedBytes + byteCount > buffer.byteSize()) {
+            flushBuffer();
+        }
+    }
+
+    private void flushBuffer() throws IOException {
+        if (file == null) {
+            file = disk.openFile(path);
+        }
+        MemorySegment content = buffer.asSlice(0, bufferedBytes);
+        Envelope.updateChecksum(flushedChecksum, content);
+        file.write(flushedBytes, content.asByteBuffer());
+        flushedBytes += bufferedBytes;
+        bufferedBytes = 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        directory.releaseBuffer(buffer);
+        if (file != null) {
+            file.close();
+            disk.deleteRecursively(path);
+        }
+    }
+}

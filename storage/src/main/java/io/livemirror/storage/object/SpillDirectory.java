@@ -1,0 +1,53 @@
+package io.livemirror.storage.object;
+
+import io.livemirror.core.io.Disk;
+import io.livemirror.storage.memory.NativeMemory;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A node's local files, which are unlinked once mapped, and the reusable buffers of its outputs. Thread-safe. */
+public final class SpillDirectory implements AutoCloseable {
+    private final Disk disk;
+    private final Path directory;
+    private final long bufferBytes;
+    private final AtomicLong nextFileNumber = new AtomicLong();
+    private final Deque<MemorySegment> freeBuffers = new ArrayDeque<>();
+    private boolean isClosed;
+
+    /** Deletes what an earlier process left in {@code directory}. Outputs above {@code bufferBytes} use a file. */
+    public SpillDirectory(Disk disk, Path directory, long bufferBytes) throws IOException {
+        this.disk = disk;
+        this.directory = directory;
+        this.bufferBytes = bufferBytes;
+        disk.deleteRecursively(directory);
+        disk.createDirectories(directory);
+    }
+
+    public ObjectOutput createOutput() {
+        return new ObjectOutput(this, disk, directory.resolve(nextFileNumber.getAndIncrement() + ".spill"));
+    }
+
+    synchronized MemorySegment acquireBuffer() {
+        MemorySegment buffer = freeBuffers.pollLast();
+        return buffer != null ? buffer : NativeMemory.getSegment(NativeMemory.allocateBytes(bufferBytes), bufferBytes);
+    }
+
+    synchronized void releaseBuffer(MemorySegment buffer) {
+        if (isClosed) {
+            NativeMemory.freeBytes(buffer.address());
+        } else {
+            freeBuffers.addLast(buffer);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        freeBuffers.forEach(this::releaseBuffer);
+        freeBuffers.clear();
+    }
+}

@@ -1,0 +1,99 @@
+package io.livemirror.storage.rowgroup;
+
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.file.ColumnSlice;
+import io.livemirror.core.file.DataFile;
+import io.livemirror.core.file.DataFileWriter;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.storage.memory.Mapping;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.SourceObjects;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows in a mapped data file. Two sections of the file hold their row ids and their schema version. */
+public final class FileData extends RowData {
+    private static final int ROW_IDS_SECTION = 1;
+    private static final int SCHEMA_VERSION_SECTION = 2;
+
+    private final Mapping mapping;
+    private final DataFile file;
+    private final RowIdMap rowIds;
+    private final int schemaVersion;
+
+    /** Opens the file in {@code mapping}, which it then owns. */
+    public FileData(Mapping mapping, String name) {
+        this.mapping = mapping;
+        file = DataFile.open(mapping.getSegment(), name);
+        rowIds = RowIdMap.decodeMap(file.readSection(ROW_IDS_SECTION));
+        schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).get(Layouts.INT, 0);
+    }
+
+    public static FileData openObject(SourceObjects objects, ObjectName name) throws IOException {
+        return objects.openObject(name, mapping -> new FileData(mapping, objects.formatKey(name)));
+    }
+
+    /** Writes {@code selections}, which hold at least one row, as one data file with the columns of {@code schema}. */
+    public static void writeFile(OutputStream output, TableSchema schema, List<RowSelection> selections)
+            throws IOException {
+        long[] rowIds =
+                new long[selections.stream().mapToInt(RowSelection::getRowCount).sum()];
+        int rowCount = 0;
+        for (RowSelection selection : selections) {
+            System.arraycopy(selection.getRowIds(), 0, rowIds, rowCount, selection.getRowCount());
+            rowCount += selection.getRowCount();
+        }
+        DataFileWriter writer = new DataFileWriter(output, rowCount);
+        for (ColumnSchema column : schema.columns()) {
+            List<ColumnSlice> slices = new ArrayList<>();
+            for (RowSelection selection : selections) {
+                EncodedColumn stored = selection.data().getAdaptedColumn(column);
+                slices.add(new ColumnSlice(stored, selection.rowIndexes(), selection.getRowCount()));
+            }
+            writer.writeColumn(column.id(), column.type(), slices);
+        }
+        writer.writeSection(ROW_IDS_SECTION, RowIdMap.create(rowIds).encodeMap());
+        writer.writeSection(
+                SCHEMA_VERSION_SECTION,
+                ByteBuffer.allocate(Integer.BYTES)
+                        .order(Layouts.ORDER)
+                        .putInt(schema.version())
+                        .array());
+        writer.finish();
+    }
+
+    public RowIdMap getRowIds() {
+        return rowIds;
+    }
+
+    @Override
+    public int getRowCount() {
+        return file.getRowCount();
+    }
+
+    @Override
+    public long getByteSize() {
+        return file.getByteSize();
+    }
+
+    @Override
+    public @Nullable EncodedColumn findColumn(int columnId) {
+        return file.findColumn(columnId);
+    }
+
+    @Override
+    public int getSchemaVersion() {
+        return schemaVersion;
+    }
+
+    @Override
+    protected void freeResources() {
+        mapping.close();
+    }
+}

@@ -1,0 +1,289 @@
+package io.livemirror.storage.rowgroup;
+
+import io.livemirror.storage.history.DeletionChain;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.object.RangeObject;
+import java.lang.invoke.VarHandle;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one contiguous row id range, with a bitmap of the currently live ones and a deletion chain. Only the
+ * replay thread changes an installed row group. Once it has been replaced it is frozen, and stays readable for the pins
+ * that were taken before, all of whose deletions it already has.
+ *
+ * <p>A write buffer's bitmap has the bits of its future rows set; readers cut it at their snapshot's last row.
+ */
+public final class RowGroup {
+    private static final AtomicLong NEXT_ID = new AtomicLong(1);
+
+    private final long id = NEXT_ID.getAndIncrement();
+    private final long firstRowId;
+    private final RowIdMap rowIds;
+    private final long[] liveBits;
+    private final DeletionChain chain;
+    private final @Nullable RangeObject object;
+    private volatile long endRowId;
+    private volatile RowData data;
+    private int deletedCount;
+    private long firstVersionNumber;
+    private boolean isReserved;
+
+    private RowGroup(
+            long firstRowId,
+            long endRowId,
+            RowData data,
+            RowIdMap rowIds,
+            long[] liveBits,
+            long completeAfterTimestamp,
+            @Nullable RangeObject object) {
+        this.firstRowId = firstRowId;
+        this.endRowId = endRowId;
+        this.data = data;
+        this.rowIds = rowIds;
+        this.liveBits = liveBits;
+        this.object = object;
+        chain = new DeletionChain(completeAfterTimestamp);
+        deletedCount = getEndRowIndex() - getFirstRowIndex() - Bitmaps.countSetBits(liveBits);
+    }
+
+    public static RowGroup createForBuffer(WriteBuffer buffer, long firstRowId, int capacity) {
+        return new RowGroup(
+                firstRowId,
+                firstRowId + capacity,
+                buffer,
+                RowIdMap.createConsecutive(firstRowId, capacity),
+                Bitmaps.createFull(capacity),
+                Long.MIN_VALUE,
+                null);
+    }
+
+    /** Creates the row group of a file, with all rows live. The caller applies the deletions since {@code timestamp}. */
+    public static RowGroup createForFile(
+            FileData file, long firstRowId, long endRowId, long timestamp, @Nullable RangeObject object) {
+        return new RowGroup(
+                firstRowId,
+                endRowId,
+                file,
+                file.getRowIds(),
+                Bitmaps.createFull(file.getRowCount()),
+                timestamp,
+                object);
+    }
+
+    /** Creates the row group of a file, in which exactly the rows of {@code sources} not deleted at {@code timestamp} are live. */
+    public static RowGroup createForAdoptedFile(
+            FileData file, RangeObject object, long timestamp, List<RowGroup> sources) {
+        long[] liveBits = new long[Bitmaps.countWords(file.getRowCount())];
+        for (RowGroup source : sources) {
+            int[] rowIndexes = source.listUndeletedRows(timestamp, object.firstRowId(), object.endRowId());
+            for (long rowId : source.rowIds.getRowIds(rowIndexes)) {
+                int rowIndex = file.getRowIds().findRowIndex(rowId);
+                if (rowIndex < 0) {
+                    throw new IllegalStateException("%s lacks rowId=%d, which this replica has at timestamp=%d"
+                            .formatted(object, rowId, timestamp));
+                }
+                liveBits[rowIndex >>> 6] |= 1L << rowIndex;
+            }
+        }
+        return new RowGroup(
+                object.firstRowId(), object.endRowId(), file, file.getRowIds(), liveBits, timestamp, object);
+    }
+
+    /** Returns a row group that shares this one's columns, for a part of its range and the snapshots from {@code timestamp}. */
+    public RowGroup createPart(long partFirstRowId, long partEndRowId, long timestamp) {
+        long[] partBits = copyUndeletedBits(timestamp, partFirstRowId, partEndRowId);
+        RowGroup part = new RowGroup(partFirstRowId, partEndRowId, openData(), rowIds, partBits, timestamp, null);
+        part.copyDeletions(List.of(this), timestamp, Long.MAX_VALUE);
+        return part;
+    }
+
+    /** Applies, by row id, the deletions of {@code sources} in ({@code afterTimestamp}, {@code throughTimestamp}]. */
+    public void copyDeletions(List<RowGroup> sources, long afterTimestamp, long throughTimestamp) {
+        PairArray deletions = new PairArray(64);
+        for (RowGroup source : sources) {
+            source.chain.takeSnapshot().forEachEntry(afterTimestamp, throughTimestamp, (timestamp, rowIndex) -> {
+                long rowId = source.rowIds.getRowId((int) rowIndex);
+                if (rowId >= firstRowId && rowId < endRowId) {
+                    deletions.addPair(timestamp, rowIds.findRowIndex(rowId));
+                }
+            });
+        }
+        deleteRows(deletions);
+    }
+
+    /** Applies (timestamp, row index) pairs in timestamp order, skipping the rows that are already deleted. */
+    public void deleteRows(PairArray deletions) {
+        deletions.sortByKey();
+        for (int index = 0; index < deletions.getSize(); index++) {
+            int rowIndex = (int) deletions.getValue(index);
+            if (isLive(rowIndex)) {
+                deleteRow(rowIndex, deletions.getKey(index));
+            }
+        }
+    }
+
+    public boolean isLive(int rowIndex) {
+        return Bitmaps.isSet(liveBits, rowIndex);
+    }
+
+    /** Returns the bitmap word of a row. */
+    public long getLiveWord(int rowIndex) {
+        return liveBits[rowIndex >>> 6];
+    }
+
+    /** Deletes a live row. */
+    public void deleteRow(int rowIndex, long timestamp) {
+        chain.appendDeletion(timestamp, rowIndex);
+        // A reader that sees the cleared bit must find the entry that undoes it.
+        VarHandle.releaseFence();
+        clearRow(rowIndex);
+    }
+
+    /** Deletes a live row from every readable snapshot. */
+    public void clearRow(int rowIndex) {
+        liveBits[rowIndex >>> 6] &= ~(1L << rowIndex);
+        deletedCount++;
+    }
+
+    /** Copies the bits of the rows that were not deleted at a pinned {@code timestamp}. Thread-safe. */
+    public void copyUndeletedBits(long timestamp, int firstWordIndex, int wordCount, long[] target) {
+        int storedCount = Math.clamp(liveBits.length - firstWordIndex, 0, wordCount);
+        if (storedCount > 0) {
+            System.arraycopy(liveBits, firstWordIndex, target, 0, storedCount);
+            VarHandle.acquireFence();
+            chain.undoDeletions(timestamp, firstWordIndex * Long.SIZE, storedCount * Long.SIZE, target);
+        }
+    }
+
+    /** Returns the bits of the rows in a row id range that were not deleted at a pinned {@code timestamp}. Thread-safe. */
+    public long[] copyUndeletedBits(long timestamp, long fromRowId, long toRowId) {
+        long[] words = new long[liveBits.length];
+        copyUndeletedBits(timestamp, 0, words.length, words);
+        Bitmaps.retainRange(
+                words,
+                words.length,
+                rowIds.countRowsBefore(fromRowId),
+                rowIds.countRowsBefore(Math.min(toRowId, endRowId)));
+        return words;
+    }
+
+    private int[] listUndeletedRows(long timestamp, long fromRowId, long toRowId) {
+        return Bitmaps.listSetBits(copyUndeletedBits(timestamp, fromRowId, toRowId));
+    }
+
+    /** Opens the rows of a sealed row group from {@code fromRowId} that were not deleted at a pinned {@code timestamp}. */
+    public RowSelection selectUndeletedRows(long timestamp, long fromRowId) {
+        return new RowSelection(openData(), rowIds, listUndeletedRows(timestamp, fromRowId, endRowId));
+    }
+
+    /** Returns the ids of the rows of a sealed row group that were deleted at a pinned {@code timestamp}. */
+    public long[] listDeletedRowIds(long timestamp) {
+        long[] words = copyUndeletedBits(timestamp, firstRowId, endRowId);
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            words[wordIndex] = ~words[wordIndex];
+        }
+        Bitmaps.retainRange(words, words.length, getFirstRowIndex(), getEndRowIndex());
+        return rowIds.getRowIds(Bitmaps.listSetBits(words));
+    }
+
+    /** Returns the columns with a new reference. The caller must hold a pin on this row group. Thread-safe. */
+    public RowData openData() {
+        while (true) {
+            RowData current = data;
+            if (current.tryAddReference()) {
+                return current;
+            }
+            if (current.equals(data)) {
+                throw new IllegalStateException("row group id=%d is read after its pin was closed".formatted(id));
+            }
+        }
+    }
+
+    /** Returns the columns without a reference, which is enough on the replay thread. */
+    public RowData getData() {
+        return data;
+    }
+
+    /** Replaces the columns with a copy that has the same row indexes. */
+    public void replaceData(RowData copy) {
+        RowData previous = data;
+        data = copy;
+        previous.releaseReference();
+    }
+
+    /** Ends the range of a write buffer at {@code nextRowId}, unless it ends earlier. */
+    public void sealAt(long nextRowId) {
+        endRowId = Math.min(endRowId, nextRowId);
+    }
+
+    public long getId() {
+        return id;
+    }
+
+    public long getFirstRowId() {
+        return firstRowId;
+    }
+
+    public long getEndRowId() {
+        return endRowId;
+    }
+
+    public RowIdMap getRowIds() {
+        return rowIds;
+    }
+
+    public DeletionChain getChain() {
+        return chain;
+    }
+
+    /** Returns the uploaded file whose whole range this row group covers, or null. */
+    public @Nullable RangeObject getObject() {
+        return object;
+    }
+
+    public boolean isInMemory() {
+        return data instanceof WriteBuffer;
+    }
+
+    private int getFirstRowIndex() {
+        return rowIds.countRowsBefore(firstRowId);
+    }
+
+    public int getEndRowIndex() {
+        return rowIds.countRowsBefore(endRowId);
+    }
+
+    /** Returns the number of stored rows in the range, live or not. */
+    public int getStoredRowCount() {
+        return Math.min(getEndRowIndex(), data.getRowCount()) - getFirstRowIndex();
+    }
+
+    public int getLiveRowCount() {
+        return getStoredRowCount() - deletedCount;
+    }
+
+    /** Returns the number of rows that a file written at {@code timestamp}, which has not been trimmed, would keep. */
+    public int countUndeletedRows(long timestamp) {
+        return getLiveRowCount() + chain.takeSnapshot().countNewerEntries(timestamp);
+    }
+
+    /** Returns the number of the first source version that has this row group. */
+    public long getFirstVersionNumber() {
+        return firstVersionNumber;
+    }
+
+    public void setFirstVersionNumber(long versionNumber) {
+        firstVersionNumber = versionNumber;
+    }
+
+    /** Returns whether a job will replace this row group. No other job may, and its chain is not trimmed. */
+    public boolean isReserved() {
+        return isReserved;
+    }
+
+    public void setReserved(boolean reserved) {
+        isReserved = reserved;
+    }
+}

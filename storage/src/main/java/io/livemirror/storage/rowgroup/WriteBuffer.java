@@ -1,0 +1,111 @@
+package io.livemirror.storage.rowgroup;
+
+import io.livemirror.core.encoding.AppendableColumn;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.storage.memory.MemoryAccount;
+import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.storage.memory.PairArray;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/** Rows in memory. Full blocks are encoded into pooled pages, so a buffer of fewer rows than a block takes no page. */
+public final class WriteBuffer extends RowData {
+    /** Heap use is reported in steps of this size, which keeps a shared counter off the path of most appends. */
+    private static final int HEAP_ACCOUNTING_STEP_BYTES = 1 << 13;
+
+    private static final int CACHE_LINE_BYTES = 64;
+
+    private final TableSchema schema;
+    private final MemoryAccount account;
+    private final AppendableColumn[] columns;
+    /** The address and size of each allocation. */
+    private final PairArray allocations = new PairArray(4);
+
+    private long pagePosition;
+    private long pageEnd;
+    private long encodedBytes;
+    private long accountedHeapBytes;
+    private long byteSize;
+    private int rowCount;
+
+    public WriteBuffer(TableSchema schema, MemoryAccount account) {
+        this.schema = schema;
+        this.account = account;
+        columns = schema.columns().stream()
+                .map(column -> new AppendableColumn(column.type(), (size, _) -> allocateBlock(size)))
+                .toArray(AppendableColumn[]::new);
+    }
+
+    /** Appends {@code count} rows, taking those of each column from its vector at its offset. */
+    public void appendRows(ColumnVector[] vectors, int[] offsets, int count) {
+        long totalBytes = 0;
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            columns[columnIndex].append(vectors[columnIndex], offsets[columnIndex], count);
+            totalBytes += columns[columnIndex].getByteSize();
+        }
+        rowCount += count;
+        byteSize = totalBytes;
+        long heapBytes =
+                Math.ceilDiv(totalBytes - encodedBytes, HEAP_ACCOUNTING_STEP_BYTES) * HEAP_ACCOUNTING_STEP_BYTES;
+        if (heapBytes != accountedHeapBytes) {
+            account.addHeapBytes(heapBytes - accountedHeapBytes);
+            accountedHeapBytes = heapBytes;
+        }
+    }
+
+    private MemorySegment allocateBlock(long size) {
+        encodedBytes += size;
+        if (size > MemoryAccount.PAGE_BYTES / 2) {
+            return NativeMemory.getSegment(allocateBytes(Math.max(size, MemoryAccount.PAGE_BYTES)), size);
+        }
+        if (pagePosition + size > pageEnd) {
+            pagePosition = allocateBytes(MemoryAccount.PAGE_BYTES);
+            pageEnd = pagePosition + MemoryAccount.PAGE_BYTES;
+        }
+        MemorySegment block = NativeMemory.getSegment(pagePosition, size);
+        pagePosition += (size + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
+        return block;
+    }
+
+    private long allocateBytes(long size) {
+        long address = account.allocateBytes(size);
+        allocations.addPair(address, size);
+        return address;
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    /** On another thread than the writer, the result can be out of date. */
+    @Override
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public long getByteSize() {
+        return byteSize;
+    }
+
+    @Override
+    public @Nullable EncodedColumn findColumn(int columnId) {
+        int columnIndex = schema.findColumnIndex(columnId);
+        return columnIndex < 0 ? null : columns[columnIndex];
+    }
+
+    @Override
+    public int getSchemaVersion() {
+        return schema.version();
+    }
+
+    @Override
+    protected void freeResources() {
+        for (int index = 0; index < allocations.getSize(); index++) {
+            account.freeBytes(allocations.getKey(index), allocations.getValue(index));
+        }
+        account.addHeapBytes(-accountedHeapBytes);
+    }
+}

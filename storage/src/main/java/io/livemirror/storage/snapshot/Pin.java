@@ -1,0 +1,114 @@
+package io.livemirror.storage.snapshot;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.storage.RowGroupView;
+import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.TableState;
+import io.livemirror.storage.index.KeyCoder;
+import io.livemirror.storage.index.RunProber;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.rowgroup.RowGroup;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A timestamp and the version of the source that was current when it was pinned. */
+public final class Pin implements SnapshotPin {
+    private final SnapshotRegistry registry;
+    private final long timestamp;
+    private volatile @Nullable SourceVersion version;
+
+    Pin(SnapshotRegistry registry, long timestamp) {
+        this.registry = registry;
+        this.timestamp = timestamp;
+    }
+
+    void setVersion(SourceVersion pinnedVersion) {
+        version = pinnedVersion;
+    }
+
+    long getVersionNumber() {
+        SourceVersion pinned = version;
+        return pinned == null ? PinSet.UNKNOWN_VERSION : pinned.number();
+    }
+
+    @Override
+    public long getTimestamp() {
+        return timestamp;
+    }
+
+    @Override
+    public TableState getTableState(int tableId) {
+        TableVersion table = findTable(tableId);
+        return table == null ? TableState.READY : table.findEpoch(timestamp).getState();
+    }
+
+    @Override
+    public List<RowGroupView> getRowGroups(int tableId) {
+        TableVersion table = findTable(tableId);
+        return table == null ? List.of() : createViews(table, _ -> true);
+    }
+
+    /** The hash table belongs to the replay thread, so the row groups that runs do not cover are all returned. */
+    @Override
+    public List<RowGroupView> findRowGroups(int tableId, Batch keys) {
+        TableVersion table = findTable(tableId);
+        if (table == null) {
+            return List.of();
+        }
+        KeyCoder coder = table.keyCoder();
+        long[] codes = new long[keys.rowCount()];
+        coder.computeCodes(coder.normalizeKeys(keys.columns(), codes.length), 0, codes.length, codes, 0);
+        PairArray matches = new PairArray(codes.length);
+        new RunProber().findEntries(table.runs(), codes, Vectors.createRange(0, codes.length), codes.length, matches);
+        Set<RowGroup> matchedGroups = new HashSet<>();
+        for (int index = 0; index < matches.getSize(); index++) {
+            RowGroup group = table.groups().findGroup(matches.getValue(index));
+            if (group != null && group.getRowIds().findRowIndex(matches.getValue(index)) >= 0) {
+                matchedGroups.add(group);
+            }
+        }
+        return createViews(
+                table, group -> group.getEndRowId() > table.coveredEndRowId() || matchedGroups.contains(group));
+    }
+
+    private List<RowGroupView> createViews(TableVersion table, Predicate<RowGroup> filter) {
+        long floorRowId = table.findEpoch(timestamp).floorRowId();
+        long endRowId = table.timeline().findEndRowId(timestamp);
+        List<RowGroupView> views = new ArrayList<>();
+        for (RowGroup group : table.groups().findOverlapping(floorRowId, endRowId)) {
+            int rowCount = group.getRowIds().countRowsBefore(Math.min(endRowId, group.getEndRowId()));
+            if (rowCount > 0 && filter.test(group)) {
+                views.add(new PinnedRowGroup(group, timestamp, rowCount));
+            }
+        }
+        return views;
+    }
+
+    private @Nullable TableVersion findTable(int tableId) {
+        SourceVersion pinned = Objects.requireNonNull(version);
+        TableVersion table = pinned.tables().get(tableId);
+        if (table == null && pinned.droppedTableIds().contains(tableId)) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_TABLE, "the table with id %d has been dropped".formatted(tableId));
+        }
+        return table;
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return registry.getRetiredParts().sumRetainedBytes(getVersionNumber());
+    }
+
+    @Override
+    public void close() {
+        registry.removePin(this);
+    }
+}

@@ -1,0 +1,62 @@
+package io.livemirror.storage.snapshot;
+
+import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.rowgroup.RowGroup;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+
+/** The row groups and index runs that have been replaced, until no pin has a version that includes them. */
+public final class RetiredParts {
+    private final Queue<RetiredGroup> groups = new ConcurrentLinkedQueue<>();
+    private final Queue<RetiredRun> runs = new ConcurrentLinkedQueue<>();
+
+    /** A row group that versions before {@code endVersionNumber} include. */
+    public record RetiredGroup(RowGroup group, long endVersionNumber, long retiredNanos) {}
+
+    private record RetiredRun(IndexRun run, long endVersionNumber) {}
+
+    public synchronized void retireGroup(RowGroup group, long endVersionNumber, long nowNanos) {
+        groups.add(new RetiredGroup(group, endVersionNumber, nowNanos));
+    }
+
+    public synchronized void retireRun(IndexRun run, long endVersionNumber) {
+        runs.add(new RetiredRun(run, endVersionNumber));
+    }
+
+    public List<RetiredGroup> listGroups() {
+        return List.copyOf(groups);
+    }
+
+    /** The pins are read under the lock, so that they are at least as recent as every retired part. */
+    synchronized void releaseUnpinned(Supplier<PinSet> pinSupplier) {
+        if (groups.isEmpty() && runs.isEmpty()) {
+            return;
+        }
+        PinSet pins = pinSupplier.get();
+        for (var iterator = groups.iterator(); iterator.hasNext(); ) {
+            RetiredGroup retired = iterator.next();
+            if (!retired.group.isReserved()
+                    && !pins.hasPinInVersions(retired.group.getFirstVersionNumber(), retired.endVersionNumber)) {
+                iterator.remove();
+                retired.group.getData().releaseReference();
+            }
+        }
+        for (var iterator = runs.iterator(); iterator.hasNext(); ) {
+            RetiredRun retired = iterator.next();
+            if (!pins.hasPinInVersions(retired.run.getFirstVersionNumber(), retired.endVersionNumber)) {
+                iterator.remove();
+                retired.run.close();
+            }
+        }
+    }
+
+    long sumRetainedBytes(long versionNumber) {
+        return groups.stream()
+                .filter(retired -> retired.group.getFirstVersionNumber() <= versionNumber
+                        && versionNumber < retired.endVersionNumber)
+                .mapToLong(retired -> retired.group.getData().getByteSize())
+                .sum();
+    }
+}

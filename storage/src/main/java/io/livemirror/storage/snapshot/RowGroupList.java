@@ -1,0 +1,69 @@
+package io.livemirror.storage.snapshot;
+
+import io.livemirror.storage.rowgroup.RowGroup;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The row groups of a table in row id order. Their ranges are disjoint, and a gap holds no live row. Immutable. */
+public final class RowGroupList {
+    public static final RowGroupList EMPTY = new RowGroupList(List.of());
+
+    private final RowGroup[] groups;
+    private final long[] firstRowIds;
+
+    private RowGroupList(List<RowGroup> ordered) {
+        groups = ordered.toArray(RowGroup[]::new);
+        firstRowIds = new long[groups.length];
+        Arrays.setAll(firstRowIds, index -> groups[index].getFirstRowId());
+    }
+
+    public List<RowGroup> getAll() {
+        return Arrays.asList(groups);
+    }
+
+    public @Nullable RowGroup getLast() {
+        return groups.length == 0 ? null : groups[groups.length - 1];
+    }
+
+    /** Returns the row group whose range has {@code rowId}, or null. */
+    public @Nullable RowGroup findGroup(long rowId) {
+        if (groups.length == 0) {
+            return null;
+        }
+        RowGroup group = groups[findFloorIndex(rowId)];
+        return rowId >= group.getFirstRowId() && rowId < group.getEndRowId() ? group : null;
+    }
+
+    /** Returns the row groups whose ranges intersect the given one. */
+    public List<RowGroup> findOverlapping(long firstRowId, long endRowId) {
+        List<RowGroup> overlapping = new ArrayList<>();
+        for (int index = findFloorIndex(firstRowId); index < groups.length && firstRowIds[index] < endRowId; index++) {
+            if (groups[index].getEndRowId() > firstRowId) {
+                overlapping.add(groups[index]);
+            }
+        }
+        return overlapping;
+    }
+
+    /** Returns the index of the last row group that starts at or before {@code rowId}, or 0. */
+    private int findFloorIndex(long rowId) {
+        int low = 0;
+        for (int length = firstRowIds.length; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            // The sign bit selects the half, because a branch on a random row id is mispredicted.
+            low += half & (int) ((firstRowIds[low + half] - rowId - 1) >> 63);
+        }
+        return low;
+    }
+
+    public RowGroupList replaceGroups(List<RowGroup> removed, List<RowGroup> added) {
+        List<RowGroup> ordered = new ArrayList<>(getAll());
+        removed.forEach(ordered::remove);
+        ordered.addAll(added);
+        ordered.sort(Comparator.comparingLong(RowGroup::getFirstRowId));
+        return new RowGroupList(ordered);
+    }
+}

@@ -1,0 +1,109 @@
+package io.livemirror.storage.snapshot;
+
+import io.livemirror.storage.SourceStore;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the replay thread and the readers of one source meet, without a common lock.
+ *
+ * <p>A reader registers its pin and then reads the version and the horizon. The replay thread changes those and then
+ * reads the pins. So either the replay thread sees the pin and keeps what it needs, or the reader sees the change.
+ */
+public final class SnapshotRegistry {
+    private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
+    private final RetiredParts retiredParts = new RetiredParts();
+    private volatile SourceVersion version = new SourceVersion(0, Map.of(), Set.of());
+    private volatile long watermark = SourceStore.NO_TIMESTAMP;
+    private volatile long horizon = SourceStore.NO_TIMESTAMP;
+    private volatile boolean isClosed;
+
+    public long getWatermark() {
+        return watermark;
+    }
+
+    public long getHorizon() {
+        return horizon;
+    }
+
+    public void advanceWatermark(long timestamp) {
+        watermark = Math.max(watermark, timestamp);
+    }
+
+    public void advanceHorizon(long timestamp) {
+        horizon = Math.max(horizon, Math.min(watermark, timestamp));
+    }
+
+    public RetiredParts getRetiredParts() {
+        return retiredParts;
+    }
+
+    public Set<Integer> getDroppedTableIds() {
+        return version.droppedTableIds();
+    }
+
+    /** Publishes a new version of a table and returns the number of the source version that has it. */
+    public long publishTable(int tableId, TableVersion table) {
+        Map<Integer, TableVersion> tables = new HashMap<>(version.tables());
+        tables.put(tableId, table);
+        version = new SourceVersion(version.number() + 1, tables, version.droppedTableIds());
+        return version.number();
+    }
+
+    /** Publishes the removal of a table and returns the number of the first source version without it. */
+    public long publishDrop(int tableId) {
+        Map<Integer, TableVersion> tables = new HashMap<>(version.tables());
+        tables.remove(tableId);
+        Set<Integer> droppedTableIds = new HashSet<>(version.droppedTableIds());
+        droppedTableIds.add(tableId);
+        version = new SourceVersion(version.number() + 1, tables, droppedTableIds);
+        return version.number();
+    }
+
+    /** Returns null if {@code timestamp} is not readable. Thread-safe. */
+    public @Nullable Pin pinSnapshot(long timestamp) {
+        // Read before the version, which then has every change up to the timestamp.
+        if (timestamp > watermark) {
+            return null;
+        }
+        Pin pin = new Pin(this, timestamp);
+        pins.add(pin);
+        pin.setVersion(version);
+        // Read after the version, whose files were all written at or below this horizon.
+        if (timestamp < horizon || isClosed) {
+            pin.close();
+            return null;
+        }
+        return pin;
+    }
+
+    /** Pins the horizon for a background job. For the replay thread. */
+    public Pin pinHorizon() {
+        return Objects.requireNonNull(pinSnapshot(horizon));
+    }
+
+    public PinSet capturePins() {
+        return new PinSet(pins);
+    }
+
+    void removePin(Pin pin) {
+        if (pins.remove(pin) && isClosed) {
+            releaseUnpinnedParts();
+        }
+    }
+
+    /** Frees the retired parts that no pin can read. For the replay thread, and for any thread once closed. */
+    public void releaseUnpinnedParts() {
+        retiredParts.releaseUnpinned(this::capturePins);
+    }
+
+    /** Refuses new pins. Each remaining pin then frees what it kept when it is closed. */
+    public void refusePins() {
+        isClosed = true;
+    }
+}

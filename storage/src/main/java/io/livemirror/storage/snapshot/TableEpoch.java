@@ -1,0 +1,16 @@
+package io.livemirror.storage.snapshot;
+
+import io.livemirror.storage.TableState;
+
+/**
+ * The state of a table from {@code timestamp} until its next epoch.
+ *
+ * @param floorRowId rows below it have been truncated. No row group spans a floor.
+ */
+public record TableEpoch(long timestamp, long floorRowId, boolean loading, boolean missingData) {
+    public static final TableEpoch INITIAL = new TableEpoch(Long.MIN_VALUE, 0, false, false);
+
+    public TableState getState() {
+        return missingData ? TableState.MISSING_DATA : loading ? TableState.LOADING : TableState.READY;
+    }
+}

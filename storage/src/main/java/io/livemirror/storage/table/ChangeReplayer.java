@@ -1,0 +1,227 @@
+package io.livemirror.storage.table;
+
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.protocol.change.Operation;
+import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.history.InsertionTimeline;
+import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.WriteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the changes of one table in slices. For each slice it locates all keys in one batch, then deletes and indexes
+ * in log order, and then appends the new rows a column at a time. Every row of a change takes the next row id, so row
+ * ids are the same on every replica. It holds only scratch space, and serves all sources of one thread.
+ */
+final class ChangeReplayer {
+    private static final int MAX_SLICE_CHANGE_COUNT = 256;
+
+    private final long[] codes = new long[2 * MAX_SLICE_CHANGE_COUNT];
+    private final RowLocator locator = new RowLocator(codes.length);
+    /** For each row of the slice, the probe that locates the row that it replaces. */
+    private final int[] replacedProbeIndexes = new int[MAX_SLICE_CHANGE_COUNT];
+
+    /** Returns the number of anomalies. */
+    int applyChanges(TableStore table, TableChanges changes, long[] timestamps) {
+        table.markChanged();
+        TableReplay replay = new TableReplay(table, changes, timestamps);
+        int changeIndex = 0;
+        while (changeIndex < changes.getChangeCount()) {
+            if (changes.operations()[changeIndex] > Operation.DELETE) {
+                replay.applyTableOperation(changeIndex++);
+            } else {
+                changeIndex = replay.applySlice(changeIndex);
+            }
+        }
+        return replay.anomalyCount;
+    }
+
+    /** The progress through one {@link TableChanges}. */
+    private final class TableReplay {
+        private final TableStore table;
+        private final TableChanges changes;
+        private final long[] timestamps;
+        private final RecentKeyTable recentKeys;
+        private final InsertionTimeline timeline;
+        private final KeyProbes probes;
+        private @Nullable RowGroup activeGroup;
+        private long sliceFirstRowId;
+        private int anomalyCount;
+
+        TableReplay(TableStore table, TableChanges changes, long[] timestamps) {
+            this.table = table;
+            this.changes = changes;
+            this.timestamps = timestamps;
+            recentKeys = table.getRecentKeys();
+            timeline = table.getTimeline();
+            probes = new KeyProbes(table.getVersion().keyCoder(), changes, codes);
+        }
+
+        void applyTableOperation(int changeIndex) {
+            long timestamp = timestamps[changes.transactionIndexes()[changeIndex]];
+            switch (changes.operations()[changeIndex]) {
+                case Operation.TRUNCATE ->
+                    table.truncateRows(timestamp, table.getCurrentEpoch().loading());
+                case Operation.LOAD_BEGIN -> table.truncateRows(timestamp, true);
+                case Operation.LOAD_END ->
+                    table.changeState(timestamp, false, table.getCurrentEpoch().missingData());
+                default -> throw new IllegalStateException("unknown operation=" + changes.operations()[changeIndex]);
+            }
+        }
+
+        /** Applies the row changes from {@code startIndex} whose rows fit the write buffer, and returns their end. */
+        int applySlice(int startIndex) {
+            int endIndex = prepareSlice(startIndex);
+            locator.locateRows(table, probes);
+            byte[] operations = changes.operations();
+            int rowOffset = 0;
+            int oldKeyProbeIndex = probes.getRowCount();
+            for (int changeIndex = startIndex; changeIndex < endIndex; changeIndex++) {
+                long timestamp = timestamps[changes.transactionIndexes()[changeIndex]];
+                byte operation = operations[changeIndex];
+                if (operation == Operation.DELETE) {
+                    anomalyCount += deleteKey(oldKeyProbeIndex++, timestamp) ? 0 : 1;
+                } else if (operation == Operation.UPDATE_KEY) {
+                    applyKeyUpdate(oldKeyProbeIndex++, rowOffset++, timestamp);
+                } else {
+                    applyUpsert(operation == Operation.UPDATE, rowOffset++, timestamp);
+                }
+            }
+            if (rowOffset > 0) {
+                appendRows();
+            }
+            return endIndex;
+        }
+
+        private int prepareSlice(int startIndex) {
+            byte[] operations = changes.operations();
+            int limitIndex = Math.min(operations.length, startIndex + MAX_SLICE_CHANGE_COUNT);
+            sliceFirstRowId = timeline.getNextRowId();
+            activeGroup = null;
+            long capacity = 1;
+            int rowCount = 0;
+            int keyCount = 0;
+            int endIndex = startIndex;
+            while (endIndex < limitIndex && operations[endIndex] <= Operation.DELETE && rowCount < capacity) {
+                byte operation = operations[endIndex++];
+                rowCount += Operation.hasRow(operation) ? 1 : 0;
+                keyCount += Operation.hasKey(operation) ? 1 : 0;
+                if (activeGroup == null && rowCount > 0) {
+                    activeGroup = table.getActiveGroup();
+                    capacity = activeGroup.getEndRowId() - sliceFirstRowId;
+                }
+            }
+            probes.advanceSlice(rowCount, keyCount);
+            return endIndex;
+        }
+
+        private void applyUpsert(boolean isUpdate, int rowOffset, long timestamp) {
+            long replacedRowId = deleteCurrentRow(rowOffset, timestamp);
+            boolean isFound = replacedRowId != RecentKeyTable.NO_ROW;
+            anomalyCount += isFound == isUpdate ? 0 : 1;
+            replacedProbeIndexes[rowOffset] = rowOffset;
+            if (isFound || isComplete(rowOffset)) {
+                insertRow(rowOffset, replacedRowId, timestamp);
+            } else {
+                discardIncompleteRow(rowOffset, timestamp);
+            }
+        }
+
+        private void applyKeyUpdate(int oldKeyProbeIndex, int rowOffset, long timestamp) {
+            boolean isFound = deleteKey(oldKeyProbeIndex, timestamp);
+            replacedProbeIndexes[rowOffset] = oldKeyProbeIndex;
+            if (isFound || isComplete(rowOffset)) {
+                long overwrittenRowId = deleteCurrentRow(rowOffset, timestamp);
+                anomalyCount += isFound && overwrittenRowId == RecentKeyTable.NO_ROW ? 0 : 1;
+                insertRow(rowOffset, overwrittenRowId, timestamp);
+            } else {
+                anomalyCount++;
+                discardIncompleteRow(rowOffset, timestamp);
+            }
+        }
+
+        private boolean deleteKey(int probeIndex, long timestamp) {
+            long rowId = deleteCurrentRow(probeIndex, timestamp);
+            if (rowId == RecentKeyTable.NO_ROW) {
+                return false;
+            }
+            recentKeys.removeEntry(codes[probeIndex], rowId);
+            return true;
+        }
+
+        /** Deletes the row that now has the probe's key, leaves its location in the locator, and returns its id. */
+        private long deleteCurrentRow(int probeIndex, long timestamp) {
+            RowGroup group = locator.getGroup(probeIndex);
+            if (group == null || !group.isLive(locator.getRowIndex(probeIndex))) {
+                group = locateSliceRow(probeIndex);
+                if (group == null) {
+                    return RecentKeyTable.NO_ROW;
+                }
+            }
+            group.deleteRow(locator.getRowIndex(probeIndex), timestamp);
+            return locator.getRowId(probeIndex);
+        }
+
+        /** Looks for a row that an earlier change of this slice inserted. */
+        private @Nullable RowGroup locateSliceRow(int probeIndex) {
+            RowGroup group = activeGroup;
+            for (int skipCount = 0; group != null; skipCount++) {
+                long rowId = recentKeys.findRowId(codes[probeIndex], skipCount);
+                if (rowId == RecentKeyTable.NO_ROW) {
+                    break;
+                }
+                if (rowId >= sliceFirstRowId
+                        && (probes.isExact(probeIndex)
+                                || probes.matchesSliceRow(probeIndex, (int) (rowId - sliceFirstRowId)))) {
+                    locator.setLocation(probeIndex, group, group.getRowIds().findRowIndex(rowId), rowId);
+                    return group;
+                }
+            }
+            locator.setLocation(probeIndex, null, 0, RecentKeyTable.NO_ROW);
+            return null;
+        }
+
+        private void insertRow(int rowOffset, long replacedRowId, long timestamp) {
+            long rowId = sliceFirstRowId + rowOffset;
+            timeline.recordInsertion(timestamp, rowId);
+            recentKeys.putEntry(codes[rowOffset], rowId, replacedRowId);
+        }
+
+        /** The row takes its id, so that the slice is appended in one piece, but no snapshot sees it. */
+        private void discardIncompleteRow(int rowOffset, long timestamp) {
+            long rowId = sliceFirstRowId + rowOffset;
+            RowGroup group = Objects.requireNonNull(activeGroup);
+            timeline.recordInsertion(timestamp, rowId);
+            group.deleteRow(group.getRowIds().findRowIndex(rowId), timestamp);
+            table.changeState(timestamp, table.getCurrentEpoch().loading(), true);
+        }
+
+        private boolean isComplete(int rowOffset) {
+            boolean[] @Nullable [] omitted = changes.omitted();
+            for (int columnIndex = 0; omitted != null && columnIndex < omitted.length; columnIndex++) {
+                boolean[] flags = omitted[columnIndex];
+                if (flags != null && flags[probes.getRowStart() + rowOffset]) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private void appendRows() {
+            ColumnVector[] vectors = changes.rows().columns();
+            int[] offsets = new int[vectors.length];
+            Arrays.fill(offsets, probes.getRowStart());
+            if (changes.omitted() != null) {
+                vectors = new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId)
+                        .completeColumns(offsets);
+            }
+            WriteBuffer buffer =
+                    (WriteBuffer) Objects.requireNonNull(activeGroup).getData();
+            buffer.appendRows(vectors, offsets, probes.getRowCount());
+            timeline.setNextRowId(sliceFirstRowId + probes.getRowCount());
+        }
+    }
+}

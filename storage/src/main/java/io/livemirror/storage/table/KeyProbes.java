@@ -1,0 +1,77 @@
+package io.livemirror.storage.table;
+
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.index.KeyCoder;
+import io.livemirror.storage.rowgroup.RowData;
+
+/**
+ * The keys that the changes to one table look up, a slice at a time. The first probes of a slice are the keys of its
+ * rows, in row order, and the rest are its old keys.
+ */
+final class KeyProbes {
+    private final KeyCoder coder;
+    private final ColumnVector[] rowKeys;
+    private final ColumnVector[] oldKeys;
+    private final long[] codes;
+    private int rowStart;
+    private int rowCount;
+    private int oldKeyStart;
+    private int oldKeyCount;
+
+    KeyProbes(KeyCoder coder, TableChanges changes, long[] codes) {
+        this.coder = coder;
+        this.codes = codes;
+        rowKeys = coder.normalizeKeys(
+                coder.selectKeyColumns(changes.rows().columns()), changes.rows().rowCount());
+        oldKeys = changes.keys().rowCount() == 0
+                ? rowKeys
+                : coder.normalizeKeys(changes.keys().columns(), changes.keys().rowCount());
+    }
+
+    /** Moves to the next {@code sliceRowCount} rows and {@code sliceKeyCount} old keys, and computes their codes. */
+    void advanceSlice(int sliceRowCount, int sliceKeyCount) {
+        rowStart += rowCount;
+        oldKeyStart += oldKeyCount;
+        rowCount = sliceRowCount;
+        oldKeyCount = sliceKeyCount;
+        coder.computeCodes(rowKeys, rowStart, rowCount, codes, 0);
+        coder.computeCodes(oldKeys, oldKeyStart, oldKeyCount, codes, rowCount);
+    }
+
+    long[] getCodes() {
+        return codes;
+    }
+
+    int getProbeCount() {
+        return rowCount + oldKeyCount;
+    }
+
+    int getRowStart() {
+        return rowStart;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    boolean isExact(int probeIndex) {
+        return coder.isExact(codes[probeIndex]);
+    }
+
+    boolean matchesStoredRow(int probeIndex, RowData data, int rowIndex) {
+        return coder.hasStoredKey(data, rowIndex, getKeys(probeIndex), getKeyIndex(probeIndex));
+    }
+
+    boolean matchesSliceRow(int probeIndex, int rowOffset) {
+        return KeyCoder.hasEqualKeys(getKeys(probeIndex), getKeyIndex(probeIndex), rowKeys, rowStart + rowOffset);
+    }
+
+    private ColumnVector[] getKeys(int probeIndex) {
+        return probeIndex < rowCount ? rowKeys : oldKeys;
+    }
+
+    private int getKeyIndex(int probeIndex) {
+        return probeIndex < rowCount ? rowStart + probeIndex : oldKeyStart + probeIndex - rowCount;
+    }
+}

@@ -1,0 +1,112 @@
+package io.livemirror.storage.table;
+
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.SourceStore;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one source, and the state that replay derives from its log. For the replay thread. */
+public final class SourceTables {
+    private static final ThreadLocal<ChangeReplayer> REPLAYERS = ThreadLocal.withInitial(ChangeReplayer::new);
+
+    private final SourceContext context;
+    private final Int2ObjectHashMap<TableStore> tablesById = new Int2ObjectHashMap<>();
+    private final AtomicLong anomalyCount = new AtomicLong();
+    private volatile List<TableStore> tables = List.of();
+    private long lastCommitTimestamp = SourceStore.NO_TIMESTAMP;
+
+    public SourceTables(SourceContext context) {
+        this.context = context;
+    }
+
+    /** Thread-safe. */
+    public List<TableStore> getTables() {
+        return tables;
+    }
+
+    public @Nullable TableStore findTable(int tableId) {
+        return tablesById.get(tableId);
+    }
+
+    /** Thread-safe. */
+    public long getAnomalyCount() {
+        return anomalyCount.get();
+    }
+
+    public long getLastCommitTimestamp() {
+        return lastCommitTimestamp;
+    }
+
+    public void restoreCounters(long restoredAnomalyCount, long restoredCommitTimestamp) {
+        anomalyCount.set(restoredAnomalyCount);
+        lastCommitTimestamp = restoredCommitTimestamp;
+    }
+
+    public TableStore defineTable(TableSchema schema) {
+        TableStore table = tablesById.get(schema.id());
+        if (table == null) {
+            table = new TableStore(context, schema);
+            tablesById.put(schema.id(), table);
+            tables = List.copyOf(tablesById.values());
+        } else if (schema.version() > table.getSchema().version()) {
+            table.alterSchema(schema);
+        }
+        return table;
+    }
+
+    public void dropTable(int tableId) {
+        TableStore table = tablesById.remove(tableId);
+        tables = List.copyOf(tablesById.values());
+        long endVersionNumber = context.snapshots().publishDrop(tableId);
+        if (table != null) {
+            table.close(endVersionNumber);
+        }
+    }
+
+    public void applyBatch(ChangeBatch batch) {
+        long[] timestamps = batch.header().commitTimestamps();
+        checkTimestamps(timestamps);
+        ChangeReplayer replayer = REPLAYERS.get();
+        long batchAnomalyCount = 0;
+        for (TableChanges changes : batch.tables()) {
+            batchAnomalyCount += replayer.applyChanges(getTable(changes.schema()), changes, timestamps);
+        }
+        if (batchAnomalyCount > 0) {
+            anomalyCount.addAndGet(batchAnomalyCount);
+        }
+    }
+
+    private void checkTimestamps(long[] timestamps) {
+        long watermark = context.snapshots().getWatermark();
+        for (long timestamp : timestamps) {
+            if (timestamp <= watermark || timestamp < lastCommitTimestamp) {
+                throw new IllegalStateException(
+                        "commitTimestamp=%d is out of order after watermark=%d and lastCommitTimestamp=%d for sourceId=%d"
+                                .formatted(timestamp, watermark, lastCommitTimestamp, context.sourceId()));
+            }
+            lastCommitTimestamp = timestamp;
+        }
+    }
+
+    private TableStore getTable(TableSchema schema) {
+        TableStore table = tablesById.get(schema.id());
+        if (table == null || table.getSchema().version() != schema.version()) {
+            throw new IllegalStateException(
+                    "changes have version=%d of tableId=%d, which is not defined for sourceId=%d"
+                            .formatted(schema.version(), schema.id(), context.sourceId()));
+        }
+        return table;
+    }
+
+    public void closeTables() {
+        context.snapshots().refusePins();
+        tables.forEach(table -> table.close(Long.MAX_VALUE));
+        tablesById.clear();
+        tables = List.of();
+        context.snapshots().releaseUnpinnedParts();
+    }
+}

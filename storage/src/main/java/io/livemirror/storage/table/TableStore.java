@@ -1,0 +1,295 @@
+package io.livemirror.storage.table;
+
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.storage.TableStatistics;
+import io.livemirror.storage.history.InsertionTimeline;
+import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.index.KeyCoder;
+import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.WriteBuffer;
+import io.livemirror.storage.snapshot.RowGroupList;
+import io.livemirror.storage.snapshot.TableEpoch;
+import io.livemirror.storage.snapshot.TableVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** One table of one source. The replay thread changes it, and publishes each change of structure as a new version. */
+public final class TableStore {
+    private static final long MAX_BUFFER_BYTES = 16 << 20;
+
+    private final SourceContext context;
+    private final int id;
+    private final InsertionTimeline timeline = new InsertionTimeline();
+    private final RecentKeyTable recentKeys;
+    private TableSchema schema;
+    private volatile TableVersion version;
+    private boolean isClosed;
+    private boolean isChanged = true;
+    private long rewriteCount;
+    private long flushedBytes;
+    private long rewrittenBytes;
+
+    TableStore(SourceContext context, TableSchema schema) {
+        this.context = context;
+        this.schema = schema;
+        id = schema.id();
+        recentKeys = new RecentKeyTable(context.budget().getIndexAccount());
+        KeyCoder coder = new KeyCoder(schema, context.configuration().keyHashBits());
+        version =
+                new TableVersion(RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, coder);
+        context.snapshots().publishTable(id, version);
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    public TableVersion getVersion() {
+        return version;
+    }
+
+    public List<RowGroup> getGroups() {
+        return version.groups().getAll();
+    }
+
+    public InsertionTimeline getTimeline() {
+        return timeline;
+    }
+
+    public RecentKeyTable getRecentKeys() {
+        return recentKeys;
+    }
+
+    public long getNextRowId() {
+        return timeline.getNextRowId();
+    }
+
+    public TableEpoch getCurrentEpoch() {
+        return version.epochs().getLast();
+    }
+
+    /** Returns whether the table has been dropped, or its store closed. */
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    void markChanged() {
+        isChanged = true;
+    }
+
+    /** Returns whether changes have been applied since the last call. */
+    public boolean pollChanged() {
+        boolean wasChanged = isChanged;
+        isChanged = false;
+        return wasChanged;
+    }
+
+    /** Stored rows keep their schema, and are converted when they are read. Key columns keep their representation. */
+    void alterSchema(TableSchema newSchema) {
+        sealBuffer();
+        schema = newSchema;
+        KeyCoder coder = new KeyCoder(newSchema, context.configuration().keyHashBits());
+        publishVersion(new TableVersion(
+                version.groups(), version.runs(), version.coveredEndRowId(), version.epochs(), timeline, coder));
+    }
+
+    public boolean isSealed(RowGroup group) {
+        return group.getEndRowId() <= getNextRowId();
+    }
+
+    /** Returns the row group that takes the next row. Buffers end at multiples of their size on every replica. */
+    RowGroup getActiveGroup() {
+        RowGroup last = version.groups().getLast();
+        if (last != null && !isSealed(last) && last.getData().getByteSize() < MAX_BUFFER_BYTES) {
+            return last;
+        }
+        sealBuffer();
+        int maxRowCount = context.configuration().maxBufferRowCount();
+        int capacity = maxRowCount - (int) (getNextRowId() % maxRowCount);
+        WriteBuffer buffer = new WriteBuffer(schema, context.budget().getBufferAccount());
+        RowGroup group = RowGroup.createForBuffer(buffer, getNextRowId(), capacity);
+        replaceGroups(List.of(), List.of(group));
+        return group;
+    }
+
+    /** Ends the write buffer that takes new rows, if there is one. */
+    public void sealBuffer() {
+        RowGroup last = version.groups().getLast();
+        if (last != null) {
+            last.sealAt(getNextRowId());
+        }
+    }
+
+    /** Swaps row groups in one version. The removed ones are freed once no pin has them. */
+    public void replaceGroups(List<RowGroup> removed, List<RowGroup> added) {
+        long versionNumber = publishVersion(new TableVersion(
+                version.groups().replaceGroups(removed, added),
+                version.runs(),
+                version.coveredEndRowId(),
+                version.epochs(),
+                timeline,
+                version.keyCoder()));
+        added.forEach(group -> group.setFirstVersionNumber(versionNumber));
+        for (RowGroup group : removed) {
+            group.sealAt(getNextRowId());
+            context.snapshots()
+                    .getRetiredParts()
+                    .retireGroup(group, versionNumber, context.clock().getMonotonicNanos());
+        }
+    }
+
+    /**
+     * Adds {@code added} and removes every run whose range the others cover. Consecutive runs below the covered end
+     * therefore leave no gap, which merging them relies on.
+     */
+    public void addRun(IndexRun added) {
+        // Local runs are removed first, so that the uploaded ones remain for the next checkpoint.
+        List<IndexRun> candidates = new ArrayList<>(Arrays.asList(version.runs()));
+        candidates.sort(Comparator.comparing(run -> run.getObject() != null));
+        candidates.add(added);
+        List<IndexRun> runs = new ArrayList<>(candidates);
+        runs.sort(Comparator.comparingLong(IndexRun::getFirstRowId));
+        for (IndexRun candidate : candidates) {
+            List<IndexRun> others = new ArrayList<>(runs);
+            others.remove(candidate);
+            if (findCoveredEnd(others, candidate.getFirstRowId()) >= candidate.getEndRowId()) {
+                runs = others;
+            }
+        }
+        added.setFirstVersionNumber(replaceRuns(runs, version.epochs()));
+        if (!runs.contains(added)) {
+            added.close();
+        }
+    }
+
+    private static long findCoveredEnd(List<IndexRun> runs, long firstRowId) {
+        long endRowId = firstRowId;
+        for (IndexRun run : runs) {
+            if (run.getFirstRowId() <= endRowId) {
+                endRowId = Math.max(endRowId, run.getEndRowId());
+            }
+        }
+        return endRowId;
+    }
+
+    private long replaceRuns(List<IndexRun> runs, List<TableEpoch> epochs) {
+        TableVersion previous = version;
+        long coveredEndRowId = findCoveredEnd(runs, epochs.getFirst().floorRowId());
+        long versionNumber = publishVersion(new TableVersion(
+                previous.groups(),
+                runs.toArray(IndexRun[]::new),
+                coveredEndRowId,
+                List.copyOf(epochs),
+                timeline,
+                previous.keyCoder()));
+        for (IndexRun run : previous.runs()) {
+            if (!runs.contains(run)) {
+                context.snapshots().getRetiredParts().retireRun(run, versionNumber);
+            }
+        }
+        if (coveredEndRowId != previous.coveredEndRowId()) {
+            recentKeys.setCoveredEndRowId(coveredEndRowId);
+        }
+        return versionNumber;
+    }
+
+    /** Sets the epochs, and removes the runs below the floor of the first. */
+    public void setEpochs(List<TableEpoch> epochs) {
+        long floorRowId = epochs.getFirst().floorRowId();
+        replaceRuns(
+                Arrays.stream(version.runs())
+                        .filter(run -> run.getEndRowId() > floorRowId)
+                        .toList(),
+                epochs);
+    }
+
+    void truncateRows(long timestamp, boolean loading) {
+        sealBuffer();
+        recentKeys.close();
+        appendEpoch(new TableEpoch(timestamp, getNextRowId(), loading, false));
+    }
+
+    void changeState(long timestamp, boolean loading, boolean missingData) {
+        TableEpoch current = getCurrentEpoch();
+        if (loading != current.loading() || missingData != current.missingData()) {
+            appendEpoch(new TableEpoch(timestamp, current.floorRowId(), loading, missingData));
+        }
+    }
+
+    private void appendEpoch(TableEpoch epoch) {
+        List<TableEpoch> epochs = new ArrayList<>(version.epochs());
+        epochs.add(epoch);
+        setEpochs(epochs);
+    }
+
+    private long publishVersion(TableVersion next) {
+        version = next;
+        return context.snapshots().publishTable(id, next);
+    }
+
+    /** Counts an installed data file. {@code writtenBytes} is 0 if another replica wrote it. */
+    public void recordInstall(boolean isRewrite, long writtenBytes) {
+        if (isRewrite) {
+            rewriteCount++;
+            rewrittenBytes += writtenBytes;
+        } else {
+            flushedBytes += writtenBytes;
+        }
+    }
+
+    /** Thread-safe; on another thread than the replay thread the counts can be slightly out of date. */
+    public TableStatistics computeStatistics() {
+        TableVersion current = version;
+        TableEpoch epoch = current.epochs().getLast();
+        long liveRowCount = 0;
+        long storedRowCount = 0;
+        long fileBytes = 0;
+        long excessDeadRowCount = 0;
+        int fileCount = 0;
+        for (RowGroup group : current.groups().getAll()) {
+            int groupLiveCount = group.getFirstRowId() < epoch.floorRowId() ? 0 : group.getLiveRowCount();
+            liveRowCount += groupLiveCount;
+            storedRowCount += group.getStoredRowCount();
+            excessDeadRowCount -= groupLiveCount / 2;
+            if (!group.isInMemory()) {
+                fileCount++;
+                fileBytes += group.getData().getByteSize();
+                excessDeadRowCount += group.getStoredRowCount() - groupLiveCount;
+            }
+        }
+        return new TableStatistics(
+                id,
+                epoch.getState(),
+                liveRowCount,
+                storedRowCount - liveRowCount,
+                current.groups().getAll().size(),
+                fileCount,
+                fileBytes,
+                Arrays.stream(current.runs()).mapToLong(IndexRun::getByteSize).sum(),
+                rewriteCount,
+                flushedBytes,
+                rewrittenBytes,
+                Math.max(0, excessDeadRowCount));
+    }
+
+    /** Retires all parts. New pins must already be unable to see the table. */
+    void close(long endVersionNumber) {
+        isClosed = true;
+        sealBuffer();
+        recentKeys.close();
+        long nowNanos = context.clock().getMonotonicNanos();
+        for (RowGroup group : getGroups()) {
+            context.snapshots().getRetiredParts().retireGroup(group, endVersionNumber, nowNanos);
+        }
+        for (IndexRun run : version.runs()) {
+            context.snapshots().getRetiredParts().retireRun(run, endVersionNumber);
+        }
+    }
+}
