@@ -1,10 +1,12 @@
 package io.livemirror.sql.optimizer;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
@@ -24,7 +26,9 @@ record AggregateDecomposition(
             Set.of("count", "sum", "min", "max", "bool_and", "bool_or");
 
     static boolean isDecomposable(AggregateInvocation call) {
-        return DECOMPOSABLE_FUNCTIONS.contains(call.name())
+        boolean isExactAverage =
+                call.name().equals("avg") && call.column().type().kind() == TypeKind.NUMERIC;
+        return (isExactAverage || DECOMPOSABLE_FUNCTIONS.contains(call.name()))
                 && !call.isDistinct()
                 && call.orderKeys().isEmpty();
     }
@@ -34,17 +38,35 @@ record AggregateDecomposition(
                 new AggregateDecomposition(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (AggregateInvocation call : calls) {
             DataType type = call.column().type();
-            ColumnReference partial = allocator.allocateColumn(type);
-            String upperName = call.isCount() ? "sum" : call.name();
-            ColumnReference total =
-                    allocator.allocateColumn(AggregateFunctions.getResultType(upperName, List.of(type)));
-            Expression result = Coercions.castExplicitly(total, type);
-            decomposition.lowerCalls.add(call.withColumn(partial));
-            decomposition.upperCalls.add(AggregateInvocation.of(total, upperName, List.of(partial)));
-            decomposition.results.add(new Assignment(
-                    call.column(),
-                    call.isCount() ? new Expression.Coalesce(List.of(result, Literal.ofLong(type, 0)), type) : result));
+            Expression result = switch (call.name()) {
+                // The sum is null if the count is zero, so the division cannot fail.
+                case "avg" ->
+                    ExpressionResolver.resolveOperator(
+                            "/",
+                            decomposition.addCalls(call, "sum", allocator),
+                            decomposition.addCalls(call, "count", allocator));
+                case "count" ->
+                    new Expression.Coalesce(
+                            List.of(
+                                    Coercions.castExplicitly(decomposition.addCalls(call, "count", allocator), type),
+                                    Literal.ofLong(type, 0)),
+                            type);
+                default -> decomposition.addCalls(call, call.name(), allocator);
+            };
+            decomposition.results.add(new Assignment(call.column(), Coercions.castExplicitly(result, type)));
         }
         return decomposition;
+    }
+
+    /** Adds both levels of the function {@code name} over the operands of {@code call}, and returns the upper result. */
+    private ColumnReference addCalls(AggregateInvocation call, String name, ColumnAllocator allocator) {
+        ColumnReference partial = allocator.allocateColumn(AggregateFunctions.getResultType(
+                name, call.arguments().stream().map(Expression::type).toList()));
+        String upperName = name.equals("count") ? "sum" : name;
+        ColumnReference total =
+                allocator.allocateColumn(AggregateFunctions.getResultType(upperName, List.of(partial.type())));
+        lowerCalls.add(new AggregateInvocation(partial, name, call.arguments(), false, call.filter(), List.of()));
+        upperCalls.add(AggregateInvocation.of(total, upperName, List.of(partial)));
+        return total;
     }
 }

@@ -8,6 +8,7 @@ import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
@@ -42,6 +43,8 @@ public final class CardinalityEstimator {
     private static final double HAVING_SELECTIVITY = 0.05;
 
     private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
+    /** The keys of one join are usually correlated, so each after the most selective one removes few rows. */
+    private static final double MAX_SECONDARY_KEY_VALUE_COUNT = 30;
 
     private final IdentityHashMap<LogicalNode, Double> rowCounts = new IdentityHashMap<>();
     private final Map<Integer, ColumnEstimate> columns = new HashMap<>();
@@ -144,6 +147,23 @@ public final class CardinalityEstimator {
         return Math.min(inputRowCount, keyCount);
     }
 
+    /** Estimates the groups of one input of {@code join}. A join key without statistics is assumed to be a foreign key. */
+    double estimateJoinGroups(List<Assignment> keys, LogicalNode join, LogicalNode input) {
+        join.getInputs().forEach(this::estimateRowCount);
+        double keyCount = 1;
+        for (Assignment key : keys) {
+            double valueCount = estimateGroups(List.of(key), Double.MAX_VALUE);
+            for (Expression conjunct : OperatorRewriter.getExpressions(join.getOperator())) {
+                List<ColumnReference> pair = JoinConditions.getEqualColumns(conjunct);
+                if (pair.contains(key.column()) && getColumn(key.value()).distinctCount() == 0) {
+                    valueCount = Math.min(getJoinValueCount(pair.getFirst()), getJoinValueCount(pair.getLast()));
+                }
+            }
+            keyCount *= valueCount;
+        }
+        return Math.min(keyCount, estimateRowCount(input));
+    }
+
     /** Estimates a join from the estimates of inputs whose columns this estimator has seen. */
     double estimateJoin(JoinType type, double leftRowCount, double rightRowCount, List<Expression> conjuncts) {
         double selectivity = estimateJoinSelectivity(conjuncts);
@@ -190,7 +210,9 @@ public final class CardinalityEstimator {
                         .reduce(key.tableRowCount(), (left, right) -> left * right);
         for (List<Expression> pair : equalities) {
             if (key == null || Collections.disjoint(pair, key.uniqueKey())) {
-                valueCount *= Math.max(getJoinValueCount(pair.getFirst()), getJoinValueCount(pair.getLast()));
+                double pairValueCount = Math.max(getJoinValueCount(pair.getFirst()), getJoinValueCount(pair.getLast()));
+                valueCount = Math.max(valueCount, pairValueCount)
+                        * Math.min(Math.min(valueCount, pairValueCount), MAX_SECONDARY_KEY_VALUE_COUNT);
             }
         }
         return filters.estimateConjuncts(others) / Math.max(1, valueCount);

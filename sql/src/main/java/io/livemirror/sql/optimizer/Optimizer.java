@@ -9,13 +9,18 @@ public final class Optimizer {
     private Optimizer() {}
 
     /** Returns a plan that has the rows, the order and the {@code outputs} of {@code boundPlan}. */
-    public static LogicalNode optimizePlan(LogicalNode boundPlan, ColumnSet outputs, ColumnAllocator allocator) {
+    public static LogicalNode optimizePlan(
+            LogicalNode boundPlan, ColumnSet outputs, ColumnAllocator allocator, int sourceCount) {
         LogicalNode plan = new CommonTableInliner(allocator).inlineCommonTables(boundPlan);
         // Pruning comes first so that a constant that fails, in a column that nothing reads, is never evaluated.
         plan = ExpressionSimplifier.simplifyPlan(ColumnPruner.prunePlan(plan, outputs));
         plan = new Decorrelator(allocator).decorrelatePlan(plan);
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
         plan = new DistinctAggregateRewriter(allocator).rewritePlan(ColumnPruner.prunePlan(plan, outputs));
-        return new JoinReorderer(new CardinalityEstimator()).reorderJoins(plan);
+        CardinalityEstimator estimator = new CardinalityEstimator();
+        EagerAggregation aggregation = new EagerAggregation(allocator, estimator);
+        plan = new JoinReorderer(estimator)
+                .reorderJoins(sourceCount == 1 ? plan : aggregation.deduplicateSubqueries(plan));
+        return aggregation.pushAggregates(plan);
     }
 }

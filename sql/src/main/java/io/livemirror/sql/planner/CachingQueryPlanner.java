@@ -54,9 +54,10 @@ public final class CachingQueryPlanner implements QueryPlanner {
             StatementBinder.BoundStatement statement = StatementBinder.bindStatement(query, parameterTypes, lookup);
             List<NamedColumn> outputs = statement.query().columns();
             List<Expression> values = NamedColumn.getValues(outputs);
-            LogicalNode plan =
-                    Optimizer.optimizePlan(statement.query().plan(), ColumnSet.of(values), statement.allocator());
-            plan = new Distributor(lookup.getSourceCount()).distributePlan(plan);
+            int sourceCount = lookup.getSourceCount();
+            LogicalNode plan = Optimizer.optimizePlan(
+                    statement.query().plan(), ColumnSet.of(values), statement.allocator(), sourceCount);
+            plan = new Distributor(sourceCount).distributePlan(plan);
             List<Relation.Column> columns = outputs.stream()
                     .map(column ->
                             new Relation.Column(column.name(), column.value().type()))

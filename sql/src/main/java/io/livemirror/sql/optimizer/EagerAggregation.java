@@ -1,0 +1,122 @@
+package io.livemirror.sql.optimizer;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.logical.AggregateInvocation;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Aggregate;
+import io.livemirror.sql.logical.LogicalOperator.Join;
+import io.livemirror.sql.logical.OperatorRewriter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Aggregates the large input of a join before the join, where that leaves few rows to probe with or to transfer. */
+record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimator) {
+    /** The least ratio of input rows to groups that pays for a further aggregation. */
+    private static final double MIN_REDUCTION = 5;
+    /** More groups than this, and than the join's hash table has rows, would be the plan's largest state. */
+    private static final double MAX_SMALL_GROUP_COUNT = 100_000;
+
+    /** Removes duplicates from the subqueries of semi-joins and anti-joins, so that they can be broadcast. */
+    LogicalNode deduplicateSubqueries(LogicalNode plan) {
+        return plan.rewriteBottomUp(node -> {
+            if (!(node.getOperator() instanceof Join join) || join.type().hasRightColumns() || node.isDependentJoin()) {
+                return node;
+            }
+            LogicalNode subquery = node.getSecondInput();
+            List<Assignment> keys = createKeys(OperatorRewriter.getExpressions(join), subquery);
+            return isReducing(keys, node, subquery, Double.MAX_VALUE)
+                    ? node.withInputs(node.getInput(), LogicalNode.of(new Aggregate(keys, List.of()), subquery))
+                    : node;
+        });
+    }
+
+    /** Splits each aggregate whose arguments all come from the probe side of the join below it. */
+    LogicalNode pushAggregates(LogicalNode node) {
+        LogicalNode pushed = node.getOperator() instanceof Aggregate aggregate
+                        && node.getInput().getOperator() instanceof Join join
+                        && !node.getInput().isDependentJoin()
+                ? pushAggregate(aggregate, join, node.getInput())
+                : null;
+        return pushed != null ? pushed : node.mapInputs(this::pushAggregates);
+    }
+
+    private @Nullable LogicalNode pushAggregate(Aggregate aggregate, Join join, LogicalNode joinNode) {
+        LogicalNode probe = joinNode.getInput();
+        LogicalNode build = joinNode.getSecondInput();
+        boolean padsProbe = join.type() == JoinType.RIGHT;
+        if ((join.type() != JoinType.INNER && join.type() != JoinType.LEFT && !padsProbe)
+                || !aggregate.calls().stream().allMatch(call -> canPushCall(call, build.getOutputColumns(), padsProbe))
+                || Stream.of(aggregate, join)
+                        .flatMap(operator -> OperatorRewriter.getExpressions(operator).stream())
+                        .anyMatch(ExpressionProperties::isVolatile)) {
+            return null;
+        }
+        List<Assignment> lowerKeys = createKeys(
+                Stream.concat(join.conjuncts().stream(), Assignment.getValues(aggregate.keys()).stream())
+                        .toList(),
+                probe);
+        if (!isReducing(
+                lowerKeys, joinNode, probe, Math.max(MAX_SMALL_GROUP_COUNT, 2 * estimator.estimateRowCount(build)))) {
+            return null;
+        }
+        AggregateDecomposition decomposition = AggregateDecomposition.of(aggregate.calls(), allocator);
+        LogicalNode groups =
+                pushAggregates(LogicalNode.of(new Aggregate(lowerKeys, decomposition.lowerCalls()), probe));
+        return LogicalNode.of(
+                        new Aggregate(aggregate.keys(), decomposition.upperCalls()),
+                        LogicalNode.of(join, groups, pushAggregates(build)))
+                .addColumns(decomposition.results());
+    }
+
+    private static boolean canPushCall(AggregateInvocation call, ColumnSet buildColumns, boolean padsProbe) {
+        List<Expression> operands = OperatorRewriter.getExpressions(new Aggregate(List.of(), List.of(call)));
+        // A row that the join pads with nulls must contribute nothing, and a row that it discards must not fail.
+        return AggregateDecomposition.isDecomposable(call)
+                && !ColumnSet.of(operands).intersects(buildColumns)
+                && !(padsProbe && call.arguments().isEmpty())
+                && operands.stream().allMatch(ColumnReference.class::isInstance);
+    }
+
+    /** Returns a key for each column of {@code input} that {@code expressions} read. */
+    private List<Assignment> createKeys(List<Expression> expressions, LogicalNode input) {
+        Set<Assignment> keys = new LinkedHashSet<>();
+        expressions.forEach(expression -> Expressions.visitNodes(expression, node -> {
+            if (node instanceof ColumnReference column
+                    && input.getOutputColumns().contains(column)) {
+                keys.add(allocator.createKey(column));
+            }
+        }));
+        return List.copyOf(keys);
+    }
+
+    private boolean isReducing(List<Assignment> keys, LogicalNode join, LogicalNode input, double maxGroupCount) {
+        if (keys.isEmpty()
+                || !keys.stream()
+                        .allMatch(key -> hasOneFormPerValue(key.column().type()))) {
+            return false;
+        }
+        double groupCount = estimator.estimateJoinGroups(keys, join, input);
+        return groupCount <= maxGroupCount && groupCount * MIN_REDUCTION <= estimator.estimateRowCount(input);
+    }
+
+    /** Grouping merges values such as 1.0 and 1.00, which an expression above it could tell apart. */
+    private static boolean hasOneFormPerValue(DataType type) {
+        return (type.getPhysicalType() == PhysicalType.LONG && !type.kind().isFloatingPoint())
+                || type.kind() == TypeKind.TEXT
+                || type.kind() == TypeKind.VARCHAR
+                || type.kind() == TypeKind.UUID;
+    }
+}
