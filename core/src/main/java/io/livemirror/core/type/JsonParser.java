@@ -137,18 +137,32 @@ public final class JsonParser {
             index++;
         }
         String token = text.substring(start, index);
-        if (!token.equals("null")
-                && !token.equals("true")
-                && !token.equals("false")
-                && !NUMBER.matcher(token).matches()) {
+        if (!token.equals("null") && !token.equals("true") && !token.equals("false") && !isNumber(token)) {
             throw createInvalidSyntax();
         }
         return token;
     }
 
+    private static boolean isNumber(String token) {
+        boolean isShortInteger = !token.startsWith("0")
+                && !token.startsWith("-0")
+                && NumberText.parseShortDecimal(token, 0) != NumberText.NOT_SHORT;
+        return isShortInteger || NUMBER.matcher(token).matches();
+    }
+
     private String readString(boolean checksCodePoints) {
         expectCharacter('"');
-        StringBuilder value = new StringBuilder();
+        int start = index;
+        while (index < text.length()
+                && text.charAt(index) >= ' '
+                && text.charAt(index) != '"'
+                && text.charAt(index) != '\\') {
+            index++;
+        }
+        if (text.startsWith("\"", index)) {
+            return text.substring(start, index++);
+        }
+        StringBuilder value = new StringBuilder().append(text, start, index);
         boolean hasUnicodeEscape = false;
         for (char character = readCharacter(); character != '"'; character = readCharacter()) {
             if (character != '\\') {

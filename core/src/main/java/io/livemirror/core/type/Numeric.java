@@ -216,7 +216,12 @@ public final class Numeric implements Comparable<Numeric> {
 
     /** Returns the first non-zero base-10,000 digit. */
     public int getLeadingDigit() {
-        return value.abs().scaleByPowerOfTen(-4 * getWeight()).intValue();
+        int shift = value.scale() + 4 * getWeight();
+        if (!fitsLong() || isNaN()) {
+            return value.abs().scaleByPowerOfTen(-4 * getWeight()).intValue();
+        }
+        long magnitude = Math.abs(toUnscaled());
+        return (int) (shift >= 0 ? magnitude / getPowerOfTen(shift) : magnitude * getPowerOfTen(-shift));
     }
 
     public Numeric negate() {

@@ -228,27 +228,34 @@ final class ArithmeticOperators {
     private static Kernel createFloatingPointKernel(Call call, EvaluationContext context) {
         char operator = call.name().charAt(0);
         boolean isReal = call.type().kind() == TypeKind.REAL;
-        return RowKernels.fromLongOperator((leftBits, rightBits) -> {
-            double left = Double.longBitsToDouble(leftBits);
-            double right = Double.longBitsToDouble(rightBits);
-            double result = switch (operator) {
-                case '+' -> left + right;
-                case '-' -> left - right;
-                case '*' -> left * right;
-                default -> left / right;
-            };
-            // A double has more than twice a float's digits, so rounding twice gives the correctly rounded float.
-            result = isReal ? (float) result : result;
-            if (result == 0 || !Double.isFinite(result)) {
-                if (operator == '/' && right == 0 && !Double.isNaN(left)) {
-                    throw Numeric.createDivisionByZero();
+        return (arguments, rowCount) -> {
+            long[] leftBits = ((LongVector) arguments[0]).values();
+            long[] rightBits = ((LongVector) arguments[1]).values();
+            boolean[] nulls = RowKernels.mergeNulls(arguments[0], arguments[1], rowCount);
+            long[] results = new long[rowCount];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                double left = Double.longBitsToDouble(leftBits[rowIndex]);
+                double right = Double.longBitsToDouble(rightBits[rowIndex]);
+                double result = operator == '+'
+                        ? left + right
+                        : operator == '-' ? left - right : operator == '*' ? left * right : left / right;
+                // A double has more than twice a float's digits, so rounding twice gives the correctly rounded float.
+                result = isReal ? (float) result : result;
+                if ((result == 0 || !Double.isFinite(result)) && (nulls == null || !nulls[rowIndex])) {
+                    checkSpecialResult(operator, left, right, result);
                 }
-                boolean mayBeZero =
-                        operator == '+' || operator == '-' || left == 0 || right == 0 || Double.isInfinite(right);
-                checkFloatingPoint(result, Double.isInfinite(left) || Double.isInfinite(right), mayBeZero);
+                results[rowIndex] = Double.doubleToRawLongBits(result);
             }
-            return Double.doubleToRawLongBits(result);
-        });
+            return new LongVector(results, nulls);
+        };
+    }
+
+    private static void checkSpecialResult(char operator, double left, double right, double result) {
+        if (operator == '/' && right == 0 && !Double.isNaN(left)) {
+            throw Numeric.createDivisionByZero();
+        }
+        boolean mayBeZero = operator == '+' || operator == '-' || left == 0 || right == 0 || Double.isInfinite(right);
+        checkFloatingPoint(result, Double.isInfinite(left) || Double.isInfinite(right), mayBeZero);
     }
 
     static double checkFloatingPoint(double result, boolean mayBeInfinite, boolean mayBeZero) {

@@ -17,12 +17,15 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongUnaryOperator;
 
 /** Functions that truncate, construct and convert dates, timestamps and intervals. */
 final class DateTimeFunctions {
+    private static final int CACHED_DATE_COUNT = 2048;
+
     private DateTimeFunctions() {}
 
     static void register(FunctionRegistry registry) {
@@ -120,19 +123,41 @@ final class DateTimeFunctions {
                             row -> truncateTimestamp(row.getLong(1), resolveUnit(row.getString(0)), zone), true)
                     .createKernel(call, context);
         }
-        // Separate lambdas give the JIT compiler constant divisors for the two most common units.
-        boolean isUtc = zone.equals(ZoneOffset.UTC);
-        LongUnaryOperator function;
-        if (isUtc && unit == TimeUnit.DAY) {
-            function = value ->
-                    DateTimes.isInfinite(value) ? value : value - Math.floorMod(value, DateTimes.MICROS_PER_DAY);
-        } else if (isUtc && unit == TimeUnit.HOUR) {
-            function = value ->
-                    DateTimes.isInfinite(value) ? value : value - Math.floorMod(value, DateTimes.MICROS_PER_HOUR);
-        } else {
-            function = value -> truncateTimestamp(value, unit, zone);
+        if (unit == TimeUnit.DAY && zone.equals(ZoneOffset.UTC)) {
+            return (arguments, rowCount) -> truncateToUtcDays((LongVector) arguments[1], rowCount);
         }
+        LongUnaryOperator function = unit.compareTo(TimeUnit.DAY) < 0
+                ? value -> truncateTimestamp(value, unit, zone)
+                : cacheByLocalDate(unit, zone);
         return (arguments, rowCount) -> RowKernels.mapLongs((LongVector) arguments[1], rowCount, function, 0);
+    }
+
+    /** The most common truncation has its own loop, in which the divisor is a constant. */
+    private static LongVector truncateToUtcDays(LongVector input, int rowCount) {
+        long[] values = input.values();
+        long[] results = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long value = values[rowIndex];
+            results[rowIndex] = DateTimes.isInfinite(value) ? value : value - DateTimes.toTimeOfDay(value);
+        }
+        return new LongVector(results, input.nulls());
+    }
+
+    /** Truncation to a day or more depends only on the local date, so a direct-mapped cache holds recent results. */
+    private static LongUnaryOperator cacheByLocalDate(TimeUnit unit, ZoneId zone) {
+        long[] dates = new long[CACHED_DATE_COUNT];
+        long[] results = new long[CACHED_DATE_COUNT];
+        Arrays.fill(dates, DateTimes.POSITIVE_INFINITY);
+        Arrays.fill(results, DateTimes.POSITIVE_INFINITY);
+        return value -> {
+            long date = DateTimes.toDate(TimeZones.toLocal(value, zone));
+            int slot = (int) date & (CACHED_DATE_COUNT - 1);
+            if (dates[slot] != date) {
+                results[slot] = truncateTimestamp(value, unit, zone);
+                dates[slot] = date;
+            }
+            return results[slot];
+        };
     }
 
     private static long truncateTimestamp(long timestamp, TimeUnit unit, ZoneId zone) {

@@ -126,11 +126,12 @@ final class JsonAccessors {
 
     private static @Nullable String findField(String json, String key) {
         List<Member> members = json.startsWith("{") ? JsonParser.splitMembers(json) : List.of();
-        return members.reversed().stream()
-                .filter(member -> member.key().equals(key))
-                .findFirst()
-                .map(Member::text)
-                .orElse(null);
+        for (Member member : members.reversed()) {
+            if (member.key().equals(key)) {
+                return member.text();
+            }
+        }
+        return null;
     }
 
     private static @Nullable String findElement(String json, int index) {
