@@ -94,7 +94,7 @@ public final class BlockEncoder {
         }
         long anyNull = 0;
         for (int rowIndex = from; rowIndex < to; rowIndex++) {
-            long nullMask = nulls[rowIndex] ? -1 : 0;
+            long nullMask = NullFlags.countPresent(nulls, rowIndex) - 1L;
             long value = values[rowIndex] & ~nullMask;
             minimum = Math.min(minimum, value | (nullMask & Long.MAX_VALUE));
             maximum = Math.max(maximum, value | (nullMask & Long.MIN_VALUE));
@@ -143,7 +143,7 @@ public final class BlockEncoder {
         for (int wordStart = 0; wordStart < rowCount; wordStart += Long.SIZE) {
             long word = 0;
             for (int bit = Math.min(Long.SIZE, rowCount - wordStart) - 1; bit >= 0; bit--) {
-                word = word << 1 | (nulls[wordStart + bit] ? 1 : 0);
+                word = word << 1 | (1 - NullFlags.countPresent(nulls, wordStart + bit));
             }
             ByteArrays.putLong(output, wordStart / Byte.SIZE, word);
         }

@@ -74,7 +74,7 @@ public final class BlockSelection {
             if (rowIndexes.length < selectedCount + Long.SIZE) {
                 rowIndexes = new int[Math.min(2 * selectedCount, EncodedColumn.BLOCK_ROW_COUNT) + Long.SIZE];
             }
-            if (PackedKernels.HAS_FAST_COMPRESS && selectedCount >= MIN_DENSE_COUNT) {
+            if (CompressKernels.IS_SUPPORTED && selectedCount >= MIN_DENSE_COUNT) {
                 compressRowIndexes(words, rowIndexes);
             } else {
                 listSetBits(words, rowIndexes);

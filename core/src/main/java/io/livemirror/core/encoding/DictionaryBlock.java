@@ -42,7 +42,7 @@ public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implemen
             return;
         }
         int offset = target.getRowCount();
-        codes.decodeInts(selection, target.extendCodes(dictionary, selection.getCount()), offset);
+        codes.decodeCodes(selection, target.extendCodes(dictionary, selection.getCount()), offset);
         codes.decodeNulls(selection, target, offset);
     }
 

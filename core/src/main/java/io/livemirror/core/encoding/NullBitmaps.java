@@ -1,6 +1,8 @@
 package io.livemirror.core.encoding;
 
 import java.lang.foreign.MemorySegment;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorMask;
 
 /** Operations on the bitmap of null rows at the start of an encoded block. */
 final class NullBitmaps {
@@ -20,14 +22,18 @@ final class NullBitmaps {
         }
     }
 
-    /** Sets the flags of the selected null rows. It visits only those rows; the other flags must be false. */
+    /** Sets the flags of the selected null rows. The flags from {@code offset} must be false. */
     static void markSelectedNulls(MemorySegment data, int rowCount, long[] words, boolean[] target, int offset) {
         int position = offset;
         for (int wordIndex = 0; wordIndex * Long.SIZE < rowCount; wordIndex++) {
             long word = words[wordIndex];
             long nulls = Long.compress(data.getAtIndex(Layouts.LONG, wordIndex), word);
-            for (; nulls != 0; nulls &= nulls - 1) {
-                target[position + Long.numberOfTrailingZeros(nulls)] = true;
+            if (CompressKernels.IS_SUPPORTED) {
+                VectorMask.fromLong(ByteVector.SPECIES_512, nulls).intoArray(target, position);
+            } else {
+                for (; nulls != 0; nulls &= nulls - 1) {
+                    target[position + Long.numberOfTrailingZeros(nulls)] = true;
+                }
             }
             position += Long.bitCount(word);
         }

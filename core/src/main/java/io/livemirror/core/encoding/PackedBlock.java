@@ -9,8 +9,8 @@ import java.util.Arrays;
  */
 public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnStatistics statistics)
         implements ColumnBlock {
-    /** Below this count, loading each selected value is cheaper than compressing every vector of the block. */
-    private static final int MIN_DENSE_COUNT = 160;
+    /** Below this count times the width, loading each selected value is cheaper than compressing every vector of the block. */
+    private static final int MIN_DENSE_COUNT_PER_BYTE = 24;
     /** Testing single rows is cheaper than reading the block while they touch a quarter of its cache lines. */
     private static final int MAX_SPARSE_COUNT_PER_BYTE = 8;
 
@@ -74,20 +74,20 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         if (width == 0) {
             Arrays.fill(values, offset, offset + count, getBase());
         } else if (isDense(selection)) {
-            PackedKernels.compressLongs(this, selection.getWords(), values, offset);
+            CompressKernels.decodeLongs(this, selection.getWords(), values, offset);
         } else {
             PackedKernels.gatherLongs(this, selection.getRowIndexes(), 0, count, values, offset);
         }
         decodeNulls(selection, target, offset);
     }
 
-    /** Writes the selected values, which must fit an int, to {@code target} from {@code offset}. */
-    void decodeInts(BlockSelection selection, int[] target, int offset) {
+    /** Writes the selected values, which are dictionary codes, to {@code target} from {@code offset}. */
+    void decodeCodes(BlockSelection selection, int[] target, int offset) {
         int count = selection.getCount();
         if (width == 0) {
             Arrays.fill(target, offset, offset + count, (int) getBase());
         } else if (isDense(selection)) {
-            PackedKernels.compressInts(this, selection.getWords(), target, offset);
+            CompressKernels.decodeCodes(this, selection.getWords(), target, offset);
         } else {
             PackedKernels.gatherInts(this, selection.getRowIndexes(), 0, count, target, offset);
         }
@@ -99,8 +99,8 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         }
     }
 
-    private static boolean isDense(BlockSelection selection) {
-        return PackedKernels.HAS_FAST_COMPRESS && selection.getCount() >= MIN_DENSE_COUNT;
+    private boolean isDense(BlockSelection selection) {
+        return CompressKernels.IS_SUPPORTED && selection.getCount() >= MIN_DENSE_COUNT_PER_BYTE * width;
     }
 
     @Override

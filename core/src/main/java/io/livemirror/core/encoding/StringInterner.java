@@ -5,12 +5,17 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct byte strings from 0, in order of first appearance. */
 public final class StringInterner {
     /** The code of a null row. */
     public static final int NULL_CODE = -1;
+
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
     private final VectorBuffer entries = new VectorBuffer(DataType.TEXT);
     private BytesVector values = (BytesVector) entries.toVector();
@@ -53,7 +58,7 @@ public final class StringInterner {
         if (vector instanceof DictionaryVector coded) {
             translateCodes(coded, rowCount, codes);
             for (int rowIndex = 0; nulls != null && rowIndex < rowCount; rowIndex++) {
-                codes[rowIndex] |= nulls[rowIndex] ? NULL_CODE : 0;
+                codes[rowIndex] |= NullFlags.countPresent(nulls, rowIndex) - 1;
             }
             return;
         }
@@ -71,12 +76,17 @@ public final class StringInterner {
         BytesVector input = vector.dictionary();
         if (input != translatedDictionary || translatedCodes.length < vector.dictionarySize()) {
             translatedDictionary = input;
-            translatedCodes = new int[vector.dictionarySize()];
+            translatedCodes = new int[Math.max(vector.dictionarySize(), 2 * INTS.length())];
         }
         int[] translation = translatedCodes;
         int[] inputCodes = vector.codes();
         int missing = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        int vectorRowCount = 0;
+        if (vector.dictionarySize() <= 2 * INTS.length()) {
+            vectorRowCount = INTS.loopBound(rowCount);
+            missing = permuteCodes(translation, inputCodes, vectorRowCount, codes);
+        }
+        for (int rowIndex = vectorRowCount; rowIndex < rowCount; rowIndex++) {
             int code = translation[inputCodes[rowIndex]] - 1;
             codes[rowIndex] = code;
             missing |= code;
@@ -89,6 +99,20 @@ public final class StringInterner {
             }
             codes[rowIndex] = translation[inputCode] - 1;
         }
+    }
+
+    /** Translates with a table of two vectors. Returns a negative number if an entry has not been seen. */
+    private static int permuteCodes(int[] translation, int[] inputCodes, int rowCount, int[] codes) {
+        IntVector low = IntVector.fromArray(INTS, translation, 0).sub(1);
+        IntVector high = IntVector.fromArray(INTS, translation, INTS.length()).sub(1);
+        IntVector missing = IntVector.zero(INTS);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex += INTS.length()) {
+            IntVector translated =
+                    IntVector.fromArray(INTS, inputCodes, rowIndex).selectFrom(low, high);
+            translated.intoArray(codes, rowIndex);
+            missing = missing.or(translated);
+        }
+        return missing.reduceLanes(VectorOperators.OR);
     }
 
     public int internValue(byte[] data, int start, int length) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VectorBuffer {
     /** Spare elements after the last row, which kernels that store whole vectors may overwrite. */
-    private static final int PADDING = 16;
+    private static final int PADDING = 64;
 
     private static final int MAX_DATA_SIZE = Integer.MAX_VALUE - (1 << 16);
     private static final int MAX_INHERITED_DATA_SIZE = 1 << 16;

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ final class CountAccumulator implements Accumulator {
         boolean[] nulls = getNulls(arguments);
         int nullCount = 0;
         for (int rowIndex = 0; nulls != null && rowIndex < rowCount; rowIndex++) {
-            nullCount += nulls[rowIndex] ? 1 : 0;
+            nullCount += 1 - NullFlags.countPresent(nulls, rowIndex);
         }
         counts[0] += rowCount - nullCount;
     }
@@ -47,7 +48,7 @@ final class CountAccumulator implements Accumulator {
             }
         } else {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                target[groupIds[rowIndex]] += increment & ((nulls[rowIndex] ? 1 : 0) - 1);
+                target[groupIds[rowIndex]] += increment * NullFlags.countPresent(nulls, rowIndex);
             }
         }
     }

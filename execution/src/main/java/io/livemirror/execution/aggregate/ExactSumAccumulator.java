@@ -1,11 +1,13 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.math.BigDecimal;
@@ -22,6 +24,9 @@ final class ExactSumAccumulator implements Accumulator {
     /** The lowest magnitude that a numeric vector cannot hold as a long. */
     private static final long MAX_UNSCALED = Numeric.getPowerOfTen(DataType.MAX_LONG_PRECISION);
 
+    private static final ThreadLocal<long[]> TAG_BUFFERS =
+            ThreadLocal.withInitial(() -> new long[Batch.TARGET_ROW_COUNT]);
+
     private final boolean isAverage;
     private final DataType resultType;
     private final SparseStates<Remainder> remainders = new SparseStates<>();
@@ -30,6 +35,8 @@ final class ExactSumAccumulator implements Accumulator {
     private long[] cells = {};
 
     private int scale = NO_SCALE;
+    /** A lower bound of the distance of every long sum from overflow. Checked additions set it to 0. */
+    private long remainingMagnitude = Long.MAX_VALUE;
 
     private record Remainder(Numeric sum, long count) {}
 
@@ -55,47 +62,53 @@ final class ExactSumAccumulator implements Accumulator {
             }
             return;
         }
+        long[] values = longs.values();
         boolean[] nulls = longs.nulls();
-        int rowIndex = 0;
-        while (true) {
-            rowIndex = nulls == null
-                    ? addLongs(cells, groupIds, longs.values(), rowIndex, rowCount)
-                    : addNullableLongs(cells, groupIds, longs.values(), nulls, rowIndex, rowCount);
-            if (rowIndex == rowCount) {
-                return;
+        if (!reserveMagnitude(values, rowCount)) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls == null || !nulls[rowIndex]) {
+                    addLong(groupIds[rowIndex], values[rowIndex], 1, readsNumerics);
+                }
             }
-            addLong(groupIds[rowIndex], longs.values()[rowIndex], 1, readsNumerics);
-            rowIndex++;
+        } else if (nulls == null) {
+            addSmallLongs(cells, groupIds, values, rowCount);
+        } else {
+            addTaggedLongs(cells, groupIds, tagPresentValues(values, nulls, rowCount), rowCount);
         }
     }
 
-    /** Adds rows until one overflows or may be NaN, and returns its index, or {@code to}. */
-    private static int addLongs(long[] cells, int[] groupIds, long[] values, int from, int to) {
-        for (int rowIndex = from; rowIndex < to; rowIndex++) {
+    /** Returns whether no sum can overflow when the values are added, so that they need no check one by one. */
+    private boolean reserveMagnitude(long[] values, int rowCount) {
+        long magnitudeBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            magnitudeBits |= values[rowIndex] ^ (values[rowIndex] >> 63);
+        }
+        boolean fits = magnitudeBits < remainingMagnitude / (rowCount + 1L);
+        remainingMagnitude = fits ? remainingMagnitude - (magnitudeBits + 1) * rowCount : 0;
+        return fits;
+    }
+
+    private static void addSmallLongs(long[] cells, int[] groupIds, long[] values, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int offset = 2 * groupIds[rowIndex];
-            long value = values[rowIndex];
-            if (isIrregular(cells[offset], value)) {
-                return rowIndex;
-            }
-            cells[offset] += value;
+            cells[offset] += values[rowIndex];
             cells[offset + 1]++;
         }
-        return to;
     }
 
-    private static int addNullableLongs(
-            long[] cells, int[] groupIds, long[] values, boolean[] nulls, int from, int to) {
-        for (int rowIndex = from; rowIndex < to; rowIndex++) {
+    private static long[] tagPresentValues(long[] values, boolean[] nulls, int rowCount) {
+        long[] tagged = rowCount <= Batch.TARGET_ROW_COUNT ? TAG_BUFFERS.get() : new long[rowCount];
+        NullFlags.tagPresentValues(values, nulls, rowCount, tagged);
+        return tagged;
+    }
+
+    private static void addTaggedLongs(long[] cells, int[] groupIds, long[] tagged, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int offset = 2 * groupIds[rowIndex];
-            long presenceMask = (nulls[rowIndex] ? 1 : 0) - 1L;
-            long value = values[rowIndex] & presenceMask;
-            if (isIrregular(cells[offset], value)) {
-                return rowIndex;
-            }
-            cells[offset] += value;
-            cells[offset + 1] -= presenceMask;
+            long value = tagged[rowIndex];
+            cells[offset] += value >> 1;
+            cells[offset + 1] += value & 1;
         }
-        return to;
     }
 
     private static boolean isIrregular(long sum, long value) {
@@ -119,20 +132,29 @@ final class ExactSumAccumulator implements Accumulator {
 
     @Override
     public void addRowsToFirstGroup(int[] groupIds, ColumnVector[] arguments, int rowCount) {
-        if (arguments[0] instanceof LongVector longs && longs.nulls() == null && acceptScale(longs, rowCount)) {
-            long[] values = longs.values();
-            long sum = 0;
-            long magnitudeBits = 0;
+        if (!(arguments[0] instanceof LongVector longs)
+                || !acceptScale(longs, rowCount)
+                || !reserveMagnitude(longs.values(), rowCount)) {
+            addRows(groupIds, arguments, rowCount);
+            return;
+        }
+        long[] values = longs.values();
+        boolean[] nulls = longs.nulls();
+        long sum = 0;
+        long count = nulls == null ? rowCount : 0;
+        if (nulls == null) {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 sum += values[rowIndex];
-                magnitudeBits |= values[rowIndex] ^ (values[rowIndex] >> 63);
             }
-            if (magnitudeBits < Long.MAX_VALUE / (rowCount + 1L)) {
-                addLong(0, sum, rowCount, false);
-                return;
+        } else {
+            long[] tagged = tagPresentValues(values, nulls, rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                sum += tagged[rowIndex] >> 1;
+                count += tagged[rowIndex] & 1;
             }
         }
-        addRows(groupIds, arguments, rowCount);
+        cells[0] += sum;
+        cells[1] += count;
     }
 
     @Override
@@ -141,15 +163,16 @@ final class ExactSumAccumulator implements Accumulator {
         if (!remainders.isEmpty() || !(arguments[0] instanceof LongVector longs) || !acceptScale(longs, rowCount)) {
             return false;
         }
+        boolean[] nulls = longs.nulls();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long presenceMask = (longs.isNull(rowIndex) ? 1 : 0) - 1L;
-            long value = longs.values()[rowIndex] & presenceMask;
+            long presence = nulls == null ? 1 : NullFlags.countPresent(nulls, rowIndex);
+            long value = longs.values()[rowIndex] * presence;
             int offset = 2 * groupIds[rowIndex];
             if (value == Long.MIN_VALUE || isIrregular(cells[offset], -value)) {
                 return false;
             }
             cells[offset] -= value;
-            cells[offset + 1] += presenceMask;
+            cells[offset + 1] -= presence;
         }
         return true;
     }
@@ -205,6 +228,7 @@ final class ExactSumAccumulator implements Accumulator {
 
     @Override
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
+        remainingMagnitude = 0;
         long[] counts = ((LongVector) states[1]).values();
         long[] sums = states[0] instanceof LongVector longs && acceptScale(longs, rowCount) ? longs.values() : null;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

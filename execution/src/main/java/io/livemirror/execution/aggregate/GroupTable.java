@@ -1,6 +1,7 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.ColumnVector;
@@ -162,7 +163,7 @@ final class GroupTable {
             }
         } else {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                int presenceMask = (nulls[rowIndex] ? 1 : 0) - 1;
+                int presenceMask = -NullFlags.countPresent(nulls, rowIndex);
                 positions[rowIndex] = positions[rowIndex] * radix + (((int) longs[rowIndex] - origin) & presenceMask);
             }
         }
