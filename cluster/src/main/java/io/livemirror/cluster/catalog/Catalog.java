@@ -30,6 +30,8 @@ public record Catalog(
 
     public static final int DEFAULT_SERVING_REPLICA_COUNT = 2;
 
+    private static final int MIN_LOG_REPLICA_COUNT = 3;
+
     public Catalog {
         schemaNames = List.copyOf(schemaNames);
         tables = copyMap(tables);
@@ -53,6 +55,11 @@ public record Catalog(
                 new TreeMap<>(),
                 new TreeMap<>(Map.of(administrator.id(), administrator)),
                 new TreeMap<>());
+    }
+
+    /** Returns how many nodes should hold each source's log, if the cluster has that many. */
+    public int getLogReplicaCount() {
+        return Math.max(MIN_LOG_REPLICA_COUNT, servingReplicaCount);
     }
 
     public @Nullable TableDefinition findTable(String schemaName, String name) {

@@ -25,8 +25,6 @@ public final class PlacementLoads {
 
     private record NodeRole(int nodeId, Role role) {}
 
-    private static final int MIN_LOG_REPLICA_COUNT = 3;
-
     private final Catalog catalog;
     private final Map<NodeRole, Double> loads = new HashMap<>();
 
@@ -45,7 +43,7 @@ public final class PlacementLoads {
         return switch (role) {
             case LEADER -> 1;
             case SERVING -> catalog.servingReplicaCount();
-            case LOG -> Math.max(MIN_LOG_REPLICA_COUNT, catalog.servingReplicaCount());
+            case LOG -> catalog.getLogReplicaCount();
         };
     }
 

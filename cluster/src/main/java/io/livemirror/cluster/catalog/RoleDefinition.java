@@ -24,6 +24,10 @@ public record RoleDefinition(
         grants = List.copyOf(grants);
     }
 
+    public RoleDefinition withScramVerifier(String verifier) {
+        return new RoleDefinition(id, name, administrator, canLogin, verifier, settings, grants);
+    }
+
     public boolean canIngest(int sourceId) {
         return administrator
                 || grants.stream()

@@ -1,5 +1,9 @@
 package io.livemirror.cluster.placement;
 
+import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.TableStatistics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +18,21 @@ public record LoadReport(long catalogVersion, boolean ready, List<SourceLoad> so
     public record SourceLoad(int sourceId, long savedSequence, long fileBytes) {}
 
     private static final int SOURCE_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+    /** Describes the replicas of {@code host}. */
+    public static LoadReport collect(long catalogVersion, SourceHost host) {
+        List<SourceLoad> sources = new ArrayList<>();
+        for (SourceStatus status : host.getLocalSourceStatuses()) {
+            SourceStore store = host.findStore(status.sourceId());
+            if (store != null) {
+                long fileBytes = store.getTableStatistics().stream()
+                        .mapToLong(TableStatistics::fileBytes)
+                        .sum();
+                sources.add(new SourceLoad(status.sourceId(), status.savedSequence(), fileBytes));
+            }
+        }
+        return new LoadReport(catalogVersion, host.isReady(), sources);
+    }
 
     ByteBuffer encode() {
         ByteBuffer message = ByteBuffer.allocate(Long.BYTES + 1 + SOURCE_BYTES * sources.size());

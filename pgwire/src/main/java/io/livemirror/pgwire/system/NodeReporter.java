@@ -67,7 +67,7 @@ public final class NodeReporter {
                 environment.catalogService().getCatalog().version());
     }
 
-    private static @Nullable Long readAnonymousMemoryBytes() {
+    public static @Nullable Long readAnonymousMemoryBytes() {
         try {
             return Files.readAllLines(Path.of("/proc/self/status")).stream()
                     .filter(line -> line.startsWith("RssAnon:"))

@@ -1,18 +1,34 @@
 package io.livemirror.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.livemirror.client.ClientOptions;
 import io.livemirror.cluster.catalog.Catalog;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options with which a command authenticates to a cluster. A password is never an argument, which others can see. */
 public final class CredentialOptions {
+    private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(30);
+
     @Option(
             names = "--user",
             paramLabel = "ROLE",
@@ -29,6 +45,33 @@ public final class CredentialOptions {
 
     public ClientOptions createClientOptions(List<String> servers) {
         return ClientOptions.forServers(servers).withCredentials(user, password).withTrustedCertificates(caCertificate);
+    }
+
+    /** Sends an authenticated request to a node's HTTP port: a POST of {@code body}, or a GET if it is null. */
+    public HttpResponse<String> sendHttpRequest(String hostAndPort, String path, @Nullable String body)
+            throws IOException, InterruptedException {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(HTTP_TIMEOUT);
+        if (caCertificate != null) {
+            builder.sslContext(((JdkSslContext) SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
+                            .trustManager(caCertificate.toFile())
+                            .build())
+                    .context());
+        }
+        String credentials = user + ":" + Objects.requireNonNullElse(password, "");
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create((caCertificate == null ? "http://" : "https://") + hostAndPort + path))
+                .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+                .timeout(HTTP_TIMEOUT);
+        if (body != null) {
+            request.POST(HttpRequest.BodyPublishers.ofString(body));
+        }
+        try (HttpClient client = builder.build()) {
+            return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        } catch (ConnectException e) {
+            throw new IOException("cannot connect to " + hostAndPort, e);
+        }
     }
 
     /** Opens a SQL connection with {@code properties} and the credentials. */

@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
             IngestCommand.class,
             SqlCommand.class,
             SecurityCommand.class,
+            AdminCommand.class,
+            ExportCommand.class,
             AutoComplete.GenerateCompletion.class
         })
 public final class Main {

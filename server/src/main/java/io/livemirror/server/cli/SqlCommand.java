@@ -2,7 +2,6 @@ package io.livemirror.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.server.config.NodeConfig;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
@@ -24,14 +23,7 @@ import picocli.CommandLine.Option;
 
 /** {@code livemirror sql}. */
 @Command(name = "sql", description = "Runs SQL from -c or standard input, for machines without psql.")
-@SuppressWarnings("NullAway.Init") // picocli sets the mixin.
 final class SqlCommand implements Callable<Integer> {
-    @Option(names = "--host", paramLabel = "HOST", description = "Any node.")
-    private String host = NodeConfig.LOOPBACK_HOST;
-
-    @Option(names = "--port", paramLabel = "PORT", description = "The node's SQL port.")
-    private int port = NodeConfig.DEFAULT_SQL_PORT;
-
     @Option(
             names = {"-c", "--command"},
             paramLabel = "SQL",
@@ -39,14 +31,14 @@ final class SqlCommand implements Callable<Integer> {
     private List<String> commands = new ArrayList<>();
 
     @Mixin
-    private CredentialOptions credentials;
+    private SqlServerOptions server = new SqlServerOptions();
 
     @Override
     public Integer call() throws SQLException, IOException {
         Properties properties = new Properties();
         properties.setProperty("preferQueryMode", "simple");
         properties.setProperty("ApplicationName", "livemirror sql");
-        try (Connection connection = credentials.connect(host, port, properties)) {
+        try (Connection connection = server.connect(properties)) {
             for (String command : commands) {
                 executeStatements(connection, command);
             }

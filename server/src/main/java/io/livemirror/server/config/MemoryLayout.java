@@ -26,4 +26,9 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes)
         long heapBytes = Math.max(usableBytes * 3 / 8, 144L << 20);
         return new MemoryLayout(heapBytes, networkBytes, usableBytes - networkBytes - heapBytes);
     }
+
+    /** Returns the part of the heap that queries may reserve. The rest holds batches, history and garbage. */
+    public long getQueryBytes() {
+        return heapBytes * 2 / 5;
+    }
 }

@@ -1,18 +1,53 @@
 package io.livemirror.server.node;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.placement.Balancer;
+import io.livemirror.cluster.placement.LoadReport;
+import io.livemirror.cluster.query.QueryService;
+import io.livemirror.cluster.query.QueryServiceOptions;
+import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.cluster.source.SourceHostOptions;
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.objectstore.ObjectStoreCheck;
+import io.livemirror.objectstore.S3ObjectStore;
+import io.livemirror.pgwire.security.ScramVerifier;
+import io.livemirror.pgwire.server.PgwireOptions;
+import io.livemirror.pgwire.server.PgwireServer;
+import io.livemirror.pgwire.session.SqlEnvironment;
+import io.livemirror.pgwire.session.SqlService;
+import io.livemirror.pgwire.system.NodeResources;
 import io.livemirror.protocol.transport.PeerSettings;
 import io.livemirror.protocol.transport.TcpTransport;
+import io.livemirror.protocol.transport.Transport;
+import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
+import io.livemirror.server.http.Administration;
+import io.livemirror.server.http.HttpListener;
+import io.livemirror.server.http.HttpRoutes;
+import io.livemirror.server.ingest.IngestServer;
+import io.livemirror.server.security.Authenticator;
+import io.livemirror.server.security.SecurityDirectory;
+import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.engine.LocalStorageEngine;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,18 +55,28 @@ import org.slf4j.LoggerFactory;
 /** Starts the services of one node in dependency order, and stops them in reverse. */
 final class Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+    /** How long a start waits for this node's replicas. They cannot catch up while most of their nodes are down. */
+    private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final NodeConfig config;
+    private final MemoryLayout memory;
+    private final @Nullable SecurityDirectory security;
     private final int coreCount = Runtime.getRuntime().availableProcessors();
+    private final int networkThreadCount = Math.clamp(coreCount / 4, 1, 4);
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
 
     private Node(NodeConfig config) {
         this.config = config;
+        memory = MemoryLayout.divide(config.memoryBytes());
+        security = config.securityDirectory() == null ? null : new SecurityDirectory(config.securityDirectory());
     }
 
-    static Node start(NodeConfig config) throws IOException {
+    /** Starts a node. {@code fatalErrorHandler} receives an error after which the process must end at once. */
+    static Node start(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
         Node node = new Node(config);
-        node.startServices();
+        node.startServices(fatalErrorHandler);
         return node;
     }
 
@@ -46,26 +91,75 @@ final class Node {
         }
     }
 
-    private void startServices() throws IOException {
+    private void startServices(Consumer<Throwable> fatalErrorHandler) throws IOException {
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
-        ObjectStore objectStore =
-                addService(new DirectoryObjectStore(Objects.requireNonNull(config.objectDirectory())));
+        ObjectStore objectStore = openObjectStore(directory);
         CatalogService catalogs = new CatalogService(objectStore);
         directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
-        TcpTransport transport = addService(new TcpTransport(
-                new PeerSettings(
-                        catalogs.getCatalog().clusterId(),
-                        config.node().id(),
-                        config.createListenAddress(config.node().peerPort()),
-                        nodeId -> findPeerAddress(catalogs, nodeId),
-                        null,
-                        null),
-                Math.clamp(coreCount / 4, 1, 4)));
+        Transport transport = startTransport(catalogs);
         addService(CatalogPropagator.start(catalogs, transport));
         registerNode(catalogs);
+
+        StorageEngine storage = openStorage(directory, objectStore);
+        SourceHost host = addService(SourceHost.start(
+                SourceHostOptions.createDefault(directory.resolve("log")),
+                transport,
+                catalogs,
+                storage,
+                fatalErrorHandler));
+        QueryService queries = addService(QueryService.start(
+                QueryServiceOptions.createDefault(directory.resolve("query-spill"), memory.getQueryBytes()),
+                transport,
+                host.getWatermarks(),
+                host));
+        NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
+        SqlService sql = addService(new SqlService(
+                new SqlEnvironment(catalogs, queries, host.getWatermarks(), transport, resources, null, Clock.SYSTEM)));
+        addService(Balancer.start(
+                catalogs,
+                transport,
+                () -> LoadReport.collect(catalogs.getCatalog().version(), host)));
+
+        startListeners(
+                catalogs, host, sql, new NodeMetrics(catalogs, host, storage, queries, sql, config.memoryBytes()));
+        // Stops first, while the ingest port can still redirect senders to the new leaders.
+        addService(host::transferLeaderships);
     }
 
-    private void registerNode(CatalogService catalogs) {
+    private ObjectStore openObjectStore(DataDirectory directory) throws IOException {
+        ObjectStore objectStore = config.s3() == null
+                ? new DirectoryObjectStore(Objects.requireNonNull(config.objectDirectory()))
+                : new S3ObjectStore(config.s3(), directory.resolve("object-cache"));
+        ObjectStoreCheck.checkPutIfAbsent(objectStore);
+        return objectStore;
+    }
+
+    private Transport startTransport(CatalogService catalogs) throws IOException {
+        PeerSettings settings = new PeerSettings(
+                catalogs.getCatalog().clusterId(),
+                config.node().id(),
+                config.createListenAddress(config.node().peerPort()),
+                nodeId -> findPeerAddress(catalogs.getCatalog(), nodeId),
+                createTls(SecurityDirectory::createPeerListenerTls),
+                createTls(SecurityDirectory::createPeerConnectorTls));
+        return addService(new TcpTransport(settings, networkThreadCount));
+    }
+
+    private @Nullable InetSocketAddress findPeerAddress(Catalog catalog, int nodeId) {
+        NodeDefinition peer = catalog.nodes().get(nodeId);
+        return config.peerAddresses()
+                .getOrDefault(
+                        nodeId, peer == null ? null : InetSocketAddress.createUnresolved(peer.host(), peer.peerPort()));
+    }
+
+    /** Adds this node to the catalog and, in a new secure cluster, gives the administrator its first password. */
+    private void registerNode(CatalogService catalogs) throws IOException {
+        RoleDefinition administrator = catalogs.getCatalog().findRole(Catalog.DEFAULT_NAME);
+        if (security != null && administrator != null && administrator.scramVerifier() == null) {
+            String verifier = ScramVerifier.fromPassword(security.readAdministratorPassword())
+                    .format();
+            catalogs.update(editor -> editor.putRole(administrator.withScramVerifier(verifier)));
+        }
         catalogs.update(editor -> {
             NodeDefinition previous =
                     editor.getCatalog().nodes().get(config.node().id());
@@ -73,11 +167,64 @@ final class Node {
         });
     }
 
-    private @Nullable InetSocketAddress findPeerAddress(CatalogService catalogs, int nodeId) {
-        NodeDefinition peer = catalogs.getCatalog().nodes().get(nodeId);
-        return config.peerAddresses()
-                .getOrDefault(
-                        nodeId, peer == null ? null : InetSocketAddress.createUnresolved(peer.host(), peer.peerPort()));
+    private StorageEngine openStorage(DataDirectory directory, ObjectStore objectStore) throws IOException {
+        // Half of these threads wait for the object store at any time.
+        Executor background = Executors.newFixedThreadPool(
+                Math.clamp(coreCount, 4, 16),
+                Thread.ofPlatform().name("storage-", 0).daemon().factory());
+        return new LocalStorageEngine(
+                StorageConfiguration.createDefault(directory.resolve("storage-spill"), memory.storageBytes()),
+                Disk.LOCAL,
+                objectStore,
+                Clock.SYSTEM,
+                background);
+    }
+
+    private void startListeners(CatalogService catalogs, SourceHost host, SqlService sql, NodeMetrics metrics)
+            throws IOException {
+        NodeDefinition node = config.node();
+        Authenticator authenticator = new Authenticator(catalogs, security != null);
+        addService(new IngestServer(
+                config.createListenAddress(node.ingestPort()),
+                createTls(SecurityDirectory::createListenerTls),
+                networkThreadCount,
+                catalogs,
+                authenticator,
+                host));
+        addService(new HttpListener(
+                config.createListenAddress(node.httpPort()),
+                createTls(SecurityDirectory::createJdkListenerTls),
+                node.host(),
+                new HttpRoutes(
+                        authenticator,
+                        host::isReady,
+                        metrics::scrape,
+                        sql,
+                        new Administration(catalogs, host::recoverSource))));
+        addService(new PgwireServer(
+                sql,
+                new PgwireOptions(
+                        config.createListenAddress(node.sqlPort()),
+                        createTls(SecurityDirectory::createJdkListenerTls),
+                        security != null)));
+        waitUntilReady(host);
+    }
+
+    private static void waitUntilReady(SourceHost host) {
+        long startNanos = System.nanoTime();
+        while (!host.isReady()) {
+            if (System.nanoTime() - startNanos > READINESS_TIMEOUT.toNanos()) {
+                LOGGER.warn(
+                        "Some replicas have not caught up after {} s; /health/ready shows when they have",
+                        READINESS_TIMEOUT.toSeconds());
+                return;
+            }
+            LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private <T> @Nullable T createTls(Function<SecurityDirectory, T> factory) {
+        return security == null ? null : factory.apply(security);
     }
 
     private <T extends AutoCloseable> T addService(T service) {

@@ -17,15 +17,11 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
-        // A dead thread could leave a transaction partly applied, so the node stops and recovers from its log.
-        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
-            LOGGER.error("Stopping the node, because thread {} failed", thread.getName(), error);
-            Runtime.getRuntime().halt(1);
-        });
+        Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltAfter(error));
         stopWithOwner();
         try {
             NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));
-            Node node = Node.start(config);
+            Node node = Node.start(config, NodeMain::haltAfter);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
             LOGGER.info(
                     "Node {} {} {}",
@@ -37,6 +33,15 @@ public final class NodeMain {
             Runtime.getRuntime().halt(1);
         }
         Thread.currentThread().join();
+    }
+
+    /** A failed thread could leave a transaction partly applied, so the node stops and later recovers from its log. */
+    private static void haltAfter(Throwable error) {
+        LOGGER.error(
+                "Stopping the node, because thread {} failed",
+                Thread.currentThread().getName(),
+                error);
+        Runtime.getRuntime().halt(1);
     }
 
     private static void stopWithOwner() {

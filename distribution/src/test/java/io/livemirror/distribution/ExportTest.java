@@ -1,0 +1,86 @@
+package io.livemirror.distribution;
+
+import static io.livemirror.distribution.fixture.ChangeLog.formatTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.distribution.fixture.CommandResult;
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExportTest {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = new TestCluster(1, "1g");
+        cluster.execute("""
+                CREATE TABLE typed (id bigint PRIMARY KEY, b boolean, s smallint, i integer, r real, d double precision,
+                  n1 numeric(7,3), n2 numeric(30,2), n3 numeric, t text, v varchar(5), c char(3), day date, tm time, ts timestamp,
+                  tz timestamptz, span interval, u uuid, bytes bytea, j json, jb jsonb);
+                CREATE SOURCE shard""");
+        cluster.ingest(
+                        "shard",
+                        formatTransaction(
+                                1,
+                                1_000_000,
+                                "{'op':'insert','table':'typed','row':{'id':1,'b':true,'s':-2,'i':3,'r':0.1,'d':'-Infinity','n1':-1.25,"
+                                        + "'n2':-1234567890123456789012345678.91,'n3':0.10,'t':'=é,\\n','v':'','c':'a','day':'1969-12-31',"
+                                        + "'tm':'10:00:00.000001','ts':'-infinity','tz':'2027-01-06 10:00:00.5+02','span':'1 mon 00:00:00.000001',"
+                                        + "'u':'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11','bytes':'\\\\x00ff','j':'[1,  2]','jb':'[1,  2]'}}",
+                                "{'op':'insert','table':'typed','row':{'id':2}}"))
+                .requireSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void duckDbReadsEveryTypeFromParquet() throws Exception {
+        Path file = directory.resolve("typed.parquet");
+        assertThat(export("--table", "typed", file).requireSuccess()).contains("2 rows", "1970-01-01 00:00:01+00");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+            assertThat(Sql.queryRows(duckDb, """
+                            SELECT id FROM read_parquet('%s') WHERE b AND s = -2 AND i = 3 AND r = 0.1::real AND d = '-Infinity'::double
+                              AND n1 = -1.25 AND n2 = '-1234567890123456789012345678.91'::decimal(30,2) AND n3 = '0.10'
+                              AND t = '=é,' || chr(10) AND v = '' AND c = 'a  ' AND day = DATE '1969-12-31' AND tm = TIME '10:00:00.000001'
+                              AND ts = TIMESTAMP '-infinity' AND epoch_us(tz) = 1799222400500000 AND span = '1 mon 00:00:00.000001'
+                              AND u = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid AND hex(bytes) = '00FF'
+                              AND j::varchar = '[1,  2]' AND jb::varchar = '[1, 2]'""".formatted(file))).containsExactly("1");
+            assertThat(Sql.queryRows(duckDb, "SELECT * FROM read_parquet('%s') WHERE id = 2".formatted(file)))
+                    .containsExactly("2" + "|null".repeat(20));
+        }
+    }
+
+    @Test
+    void csvSeparatesNullFromEmptyAndKeepsTextAsText() throws Exception {
+        Path file = directory.resolve("typed.csv");
+        export("--query", "SELECT id, n1, t, v FROM typed ORDER BY id", file).requireSuccess();
+        assertThat(file).usingCharset("UTF-8").hasContent("id,n1,t,v\n1,-1.250,\"'=é,\n\",\"\"\n2,,,\n");
+    }
+
+    @Test
+    void failedExportLeavesNoFile() throws Exception {
+        assertThat(export("--query", "SELECT 'NaN'::numeric(5,2) AS price", directory.resolve("nan.parquet"))
+                        .requireFailure())
+                .contains("price", "NaN");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private static CommandResult export(String option, String value, Path file) throws Exception {
+        return Commands.runLivemirror(
+                "export", "--port", "" + cluster.getNode(1).sqlPort(), option, value, file.toString());
+    }
+}

@@ -1,0 +1,24 @@
+package io.livemirror.server.cli;
+
+import io.livemirror.server.config.NodeConfig;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Properties;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options with which a command opens a SQL connection. */
+public final class SqlServerOptions {
+    @Option(names = "--host", paramLabel = "HOST", description = "Any node.")
+    private String host = NodeConfig.LOOPBACK_HOST;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "The node's SQL port.")
+    private int port = NodeConfig.DEFAULT_SQL_PORT;
+
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    public Connection connect(Properties properties) throws SQLException {
+        return credentials.connect(host, port, properties);
+    }
+}

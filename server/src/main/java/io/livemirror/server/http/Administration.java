@@ -1,0 +1,88 @@
+package io.livemirror.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.util.function.IntConsumer;
+
+/**
+ * The actions of {@code livemirror admin}.
+ *
+ * @param sourceRecovery makes this node the only voter of the source with a given id
+ */
+public record Administration(CatalogService catalogs, IntConsumer sourceRecovery) {
+    /** A message for the operator, and whether the action has taken its full effect. */
+    record Outcome(String message, boolean finished) {}
+
+    private static final int MAX_SERVING_REPLICA_COUNT = 5;
+
+    Outcome performAction(String action, JsonNode request) {
+        return switch (action) {
+            case "drain" ->
+                setDraining(
+                        request.path("node_id").asInt(),
+                        request.path("draining").asBoolean(true));
+            case "serving-replicas" ->
+                setServingReplicaCount(request.path("count").asInt());
+            case "recover-source" -> recoverSource(request.path("source").asText());
+            default ->
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_OBJECT, "action \"%s\" does not exist".formatted(action));
+        };
+    }
+
+    private Outcome setDraining(int nodeId, boolean isDraining) {
+        Catalog updated = catalogs.update(editor -> {
+            NodeDefinition node = editor.getCatalog().nodes().get(nodeId);
+            if (node == null) {
+                throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "node %d does not exist".formatted(nodeId));
+            }
+            editor.putNode(node.withDraining(isDraining));
+            if (isDraining) {
+                checkRemainingNodes(editor.getCatalog(), nodeId);
+            }
+        });
+        long replicaCount = updated.sources().values().stream()
+                .filter(source -> source.placement().logNodeIds().contains(nodeId))
+                .count();
+        return new Outcome(
+                "node %d is %s and holds %d replicas"
+                        .formatted(nodeId, isDraining ? "draining" : "in service", replicaCount),
+                !isDraining || replicaCount == 0);
+    }
+
+    private static void checkRemainingNodes(Catalog catalog, int nodeId) {
+        long remainingCount = catalog.nodes().values().stream()
+                .filter(node -> !node.draining())
+                .count();
+        if (remainingCount < catalog.getLogReplicaCount()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "draining node %d would leave %d nodes for %d copies of each log; add a node first"
+                            .formatted(nodeId, remainingCount, catalog.getLogReplicaCount()));
+        }
+    }
+
+    private Outcome setServingReplicaCount(int count) {
+        if (count < 1 || count > MAX_SERVING_REPLICA_COUNT) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "count=%d is not from 1 to %d".formatted(count, MAX_SERVING_REPLICA_COUNT));
+        }
+        catalogs.update(editor -> editor.setServingReplicaCount(count));
+        return new Outcome("each source will have %d serving replicas".formatted(count), false);
+    }
+
+    private Outcome recoverSource(String name) {
+        SourceDefinition source = catalogs.getCatalog().findSource(name);
+        if (source == null) {
+            throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "source \"%s\" does not exist".formatted(name));
+        }
+        sourceRecovery.accept(source.id());
+        return new Outcome("this node now leads source \"%s\"".formatted(name), true);
+    }
+}

@@ -1,0 +1,119 @@
+package io.livemirror.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.livemirror.core.error.LivemirrorException;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves {@link HttpRoutes}, and refuses requests that a page of another site could make a browser send. */
+public final class HttpListener implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
+    private static final int MAX_BODY_BYTES = 1 << 20;
+
+    private final HttpServer server;
+    private final String scheme;
+    private final String advertisedHost;
+    private final HttpRoutes routes;
+
+    public HttpListener(InetSocketAddress address, @Nullable SSLContext tls, String advertisedHost, HttpRoutes routes)
+            throws IOException {
+        this.advertisedHost = advertisedHost;
+        this.routes = routes;
+        scheme = tls == null ? "http" : "https";
+        server = tls == null ? HttpServer.create() : createHttpsServer(tls);
+        try {
+            server.bind(address, 0);
+        } catch (BindException e) {
+            throw new IOException(
+                    "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), e.getMessage()),
+                    e);
+        }
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.createContext("/", this::handleExchange);
+        server.start();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private static HttpServer createHttpsServer(SSLContext tls) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(tls));
+        return server;
+    }
+
+    private void handleExchange(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            HttpResponse response = createResponse(exchange);
+            Headers headers = exchange.getResponseHeaders();
+            headers.set("Content-Type", response.contentType());
+            headers.set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'");
+            headers.set("X-Content-Type-Options", "nosniff");
+            headers.set("Cache-Control", "no-store");
+            if (response.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+                headers.set("WWW-Authenticate", "Basic realm=\"Livemirror\", charset=\"" + UTF_8 + "\"");
+            }
+            boolean sendsBody = !exchange.getRequestMethod().equals("HEAD");
+            exchange.sendResponseHeaders(response.status(), sendsBody ? response.body().length : -1);
+            if (sendsBody) {
+                exchange.getResponseBody().write(response.body());
+            }
+        }
+    }
+
+    private HttpResponse createResponse(HttpExchange exchange) throws IOException {
+        Headers headers = exchange.getRequestHeaders();
+        String host = headers.getFirst("Host");
+        String origin = headers.getFirst("Origin");
+        if (host != null && !isOwnHost(host.replaceFirst(":\\d+$", ""))) {
+            return HttpResponse.createError(
+                    HttpURLConnection.HTTP_FORBIDDEN,
+                    "Host is not an IP address, localhost or this node's advertised_host");
+        }
+        if (origin != null && !origin.equalsIgnoreCase(scheme + "://" + host)) {
+            return HttpResponse.createError(HttpURLConnection.HTTP_FORBIDDEN, "Origin is another site");
+        }
+        byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+        if (body.length > MAX_BODY_BYTES) {
+            return HttpResponse.createError(
+                    HttpURLConnection.HTTP_ENTITY_TOO_LARGE, "the body exceeds %d bytes".formatted(MAX_BODY_BYTES));
+        }
+        try {
+            return routes.respond(
+                    exchange.getRequestMethod(),
+                    exchange.getRequestURI().getPath(),
+                    headers.getFirst("Authorization"),
+                    body);
+        } catch (LivemirrorException e) {
+            return HttpResponse.fromException(e);
+        } catch (RuntimeException e) {
+            LOGGER.error("An HTTP request failed", e);
+            return HttpResponse.createError(
+                    HttpURLConnection.HTTP_INTERNAL_ERROR, "internal error; see the node's log");
+        }
+    }
+
+    /** DNS rebinding needs a name that the attacker controls, so addresses are always accepted. */
+    private boolean isOwnHost(String name) {
+        return name.equalsIgnoreCase(advertisedHost)
+                || name.equalsIgnoreCase("localhost")
+                || NetUtil.isValidIpV4Address(name)
+                || NetUtil.isValidIpV6Address(name);
+    }
+}

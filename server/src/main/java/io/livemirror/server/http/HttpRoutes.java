@@ -1,0 +1,130 @@
+package io.livemirror.server.http;
+
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.time.Clock;
+import io.livemirror.pgwire.session.SqlService;
+import io.livemirror.server.security.Authenticator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Maps HTTP requests to the node's services. Every path but the health checks needs a role. */
+public record HttpRoutes(
+        Authenticator authenticator,
+        BooleanSupplier readiness,
+        Supplier<String> metrics,
+        SqlService sql,
+        Administration administration) {
+    /** The console shows this many rows of a result. */
+    private static final int MAX_ROW_COUNT = 1000;
+
+    private static final String ADMINISTRATION_PREFIX = "/api/admin/";
+    private static final String JAVASCRIPT = "text/javascript";
+    private static final Map<String, String> CONSOLE_FILE_TYPES = Map.of(
+            "/index.html", "text/html",
+            "/console.css", "text/css",
+            "/api.js", JAVASCRIPT,
+            "/console.js", JAVASCRIPT,
+            "/editor.js", JAVASCRIPT,
+            "/plot.js", JAVASCRIPT,
+            "/sources.js", JAVASCRIPT,
+            "/table.js", JAVASCRIPT);
+
+    HttpResponse respond(String method, String path, @Nullable String authorization, byte[] body) throws IOException {
+        if (path.equals("/health") || path.equals("/health/ready")) {
+            boolean isReady = readiness.getAsBoolean();
+            return HttpResponse.createJson(
+                    isReady || path.equals("/health") ? HTTP_OK : HTTP_UNAVAILABLE,
+                    Map.of("alive", true, "ready", isReady));
+        }
+        RoleDefinition role = authenticate(authorization);
+        if (path.startsWith("/api/")) {
+            return method.equals("POST")
+                    ? callApi(role, path, parseBody(body))
+                    : HttpResponse.createError(HTTP_BAD_METHOD, "use POST");
+        }
+        if (path.equals("/metrics")) {
+            return new HttpResponse(
+                    HTTP_OK,
+                    "text/plain; version=0.0.4; charset=utf-8",
+                    metrics.get().getBytes(UTF_8));
+        }
+        return readConsoleFile(path.equals("/") ? "/index.html" : path);
+    }
+
+    private HttpResponse callApi(RoleDefinition role, String path, JsonNode request) {
+        if (path.equals("/api/query")) {
+            Map<String, String> settings =
+                    Map.of("application_name", request.path("application_name").asText("http"));
+            return HttpResponse.createJson(
+                    HTTP_OK,
+                    Map.of(
+                            "results",
+                                    sql.runScript(
+                                            role.name(),
+                                            settings,
+                                            request.path("sql").asText(),
+                                            MAX_ROW_COUNT),
+                            "finished_at_micros", Clock.SYSTEM.getWallMicros()));
+        }
+        if (!path.startsWith(ADMINISTRATION_PREFIX)) {
+            return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
+        }
+        if (!role.administrator()) {
+            throw new LivemirrorException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "role \"%s\" is not an administrator".formatted(role.name()));
+        }
+        return HttpResponse.createJson(
+                HTTP_OK, administration.performAction(path.substring(ADMINISTRATION_PREFIX.length()), request));
+    }
+
+    private RoleDefinition authenticate(@Nullable String authorization) {
+        if (authorization == null) {
+            return authenticator.authenticate(Catalog.DEFAULT_NAME, null);
+        }
+        try {
+            String[] credentials = new String(
+                            Base64.getDecoder().decode(authorization.replaceFirst("(?i)^Basic +", "")), UTF_8)
+                    .split(":", 2);
+            return authenticator.authenticate(credentials[0], credentials.length == 2 ? credentials[1] : null);
+        } catch (IllegalArgumentException e) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PASSWORD, "the Authorization header is not Basic authentication", e);
+        }
+    }
+
+    private static JsonNode parseBody(byte[] body) throws IOException {
+        try {
+            return HttpResponse.JSON.readTree(body);
+        } catch (JsonProcessingException e) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_TEXT_REPRESENTATION, "the body is not JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static HttpResponse readConsoleFile(String path) throws IOException {
+        String type = CONSOLE_FILE_TYPES.get(path);
+        if (type == null) {
+            return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
+        }
+        try (InputStream file = Objects.requireNonNull(HttpRoutes.class.getResourceAsStream("/console" + path))) {
+            return new HttpResponse(HTTP_OK, type + "; charset=utf-8", file.readAllBytes());
+        }
+    }
+}

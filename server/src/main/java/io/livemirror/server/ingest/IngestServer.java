@@ -1,0 +1,39 @@
+package io.livemirror.server.ingest;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.source.IngestService;
+import io.livemirror.protocol.ingest.IngestCodec;
+import io.livemirror.protocol.transport.EventLoops;
+import io.livemirror.protocol.transport.Listeners;
+import io.livemirror.server.security.Authenticator;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for ingest clients. Its threads also validate their batches. */
+public final class IngestServer implements AutoCloseable {
+    private final EventLoopGroup eventLoops;
+
+    public IngestServer(
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            int threadCount,
+            CatalogService catalogs,
+            Authenticator authenticator,
+            IngestService ingestService)
+            throws IOException {
+        eventLoops = EventLoops.create("ingest", threadCount);
+        Listeners.listen(eventLoops, address, tls, socket -> {
+            IngestCodec codec = IngestCodec.createForServer();
+            socket.pipeline()
+                    .addLast(codec, new IngestConnection(socket, codec, catalogs, authenticator, ingestService));
+        });
+    }
+
+    @Override
+    public void close() {
+        EventLoops.stop(eventLoops);
+    }
+}

@@ -1,0 +1,213 @@
+package io.livemirror.server.node;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.query.PinStatus;
+import io.livemirror.cluster.query.QueryGateway;
+import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.pgwire.session.QueryMetrics;
+import io.livemirror.pgwire.session.SqlService;
+import io.livemirror.pgwire.system.NodeReporter;
+import io.livemirror.storage.MemoryUsage;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.TableStatistics;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/** The Prometheus metrics of one node. They are read from its services at each scrape, so the data path pays nothing. */
+final class NodeMetrics {
+    private static final double MICROS_PER_SECOND = 1e6;
+
+    private final CatalogService catalogs;
+    private final SourceHost host;
+    private final StorageEngine storage;
+    private final QueryGateway gateway;
+    private final SqlService sql;
+    private final long memoryLimitBytes;
+    private final List<Meter> sampledMeters = new ArrayList<>();
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    NodeMetrics(
+            CatalogService catalogs,
+            SourceHost host,
+            StorageEngine storage,
+            QueryGateway gateway,
+            SqlService sql,
+            long memoryLimitBytes) {
+        this.catalogs = catalogs;
+        this.host = host;
+        this.storage = storage;
+        this.gateway = gateway;
+        this.sql = sql;
+        this.memoryLimitBytes = memoryLimitBytes;
+        new JvmMemoryMetrics().bindTo(registry);
+        new JvmGcMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+    }
+
+    synchronized String scrape() {
+        sampledMeters.forEach(registry::remove);
+        sampledMeters.clear();
+        Catalog catalog = catalogs.getCatalog();
+        addGauge("ready", "1 if every replica on this node has caught up", Tags.empty(), host.isReady() ? 1 : 0);
+        addGauge("log.bytes", "Write-ahead log that no checkpoint has released", Tags.empty(), host.getLogBytes());
+        addCounter(
+                "log.written.bytes", "Bytes written to the write-ahead log", Tags.empty(), host.getLogWrittenBytes());
+        host.getLocalSourceStatuses().forEach(status -> sampleSource(catalog, status));
+        sampleTables(catalog);
+        sampleMemory();
+        sampleQueries();
+        return registry.scrape();
+    }
+
+    private void sampleQueries() {
+        QueryMetrics queries = sql.getMetrics();
+        for (QueryMetrics.Outcome outcome : QueryMetrics.Outcome.values()) {
+            addCounter(
+                    "queries",
+                    "Finished queries; stale ones were refused by max_staleness",
+                    Tags.of("outcome", outcome.name().toLowerCase(Locale.ROOT)),
+                    queries.getQueryCount(outcome));
+        }
+        addCounter("query.seconds", "Total duration of the finished queries", Tags.empty(), queries.getTotalSeconds());
+        addGauge("running.queries", "Queries that this gateway is running", Tags.empty(), queries.getRunningCount());
+        addGauge("sessions", "Open SQL sessions", Tags.empty(), sql.getSessionCount());
+        List<PinStatus> pins = gateway.listPins();
+        addGauge("pins", "Snapshots that running queries retain", Tags.empty(), pins.size());
+        addGauge(
+                "oldest.pin.age.seconds",
+                "Age of the oldest pin",
+                Tags.empty(),
+                pins.stream().mapToLong(PinStatus::ageMicros).max().orElse(0) / MICROS_PER_SECOND);
+        addGauge(
+                "pinned.bytes",
+                "Replaced files and buffers that pins retain",
+                Tags.empty(),
+                pins.stream().mapToLong(PinStatus::retainedBytes).sum());
+    }
+
+    private void sampleSource(Catalog catalog, SourceStatus status) {
+        SourceDefinition source = catalog.sources().get(status.sourceId());
+        if (source == null) {
+            return;
+        }
+        Tags tags = Tags.of("source", source.name());
+        String lagDescription = "Age of a source's watermark when it is saved in the log, and when it is applied";
+        addGauge(
+                "source.lag.seconds",
+                lagDescription,
+                tags.and("stage", "saved"),
+                status.savedLagMicros() / MICROS_PER_SECOND);
+        addGauge(
+                "source.lag.seconds",
+                lagDescription,
+                tags.and("stage", "applied"),
+                status.lagMicros() / MICROS_PER_SECOND);
+        addGauge("source.has.leader", "1 if a node leads the source's log", tags, status.leaderNodeId() == 0 ? 0 : 1);
+        addGauge("source.has.error", "1 if system.sources shows an error", tags, status.error() == null ? 0 : 1);
+        addCounter("source.transactions", "Saved transactions", tags, status.savedSequence());
+        addCounter("source.changes", "Replayed row changes", tags, status.changeCount());
+        addCounter(
+                "source.anomalies", "Changes that found an unexpected or a missing key", tags, status.anomalyCount());
+    }
+
+    private void sampleTables(Catalog catalog) {
+        Map<Integer, List<TableStatistics>> statisticsByTable = new HashMap<>();
+        host.getStores().values().stream()
+                .flatMap(store -> store.getTableStatistics().stream())
+                .forEach(table -> statisticsByTable
+                        .computeIfAbsent(table.tableId(), _ -> new ArrayList<>())
+                        .add(table));
+        for (TableDefinition table : catalog.tables().values()) {
+            List<TableStatistics> replicas =
+                    statisticsByTable.getOrDefault(table.schema().id(), List.of());
+            Tags tags = Tags.of("table", table.schema().formatName());
+            addGauge(
+                    "table.live.rows",
+                    "Live rows in this node's replicas",
+                    tags,
+                    sumValues(replicas, TableStatistics::liveRowCount));
+            addGauge(
+                    "table.dead.rows",
+                    "Deleted rows that are still stored",
+                    tags,
+                    sumValues(replicas, TableStatistics::deadRowCount));
+            addGauge(
+                    "table.file.bytes",
+                    "Size of the data files",
+                    tags,
+                    sumValues(replicas, TableStatistics::fileBytes));
+            addGauge(
+                    "table.rewrite.backlog.rows",
+                    "Dead rows that rewrites have yet to drop",
+                    tags,
+                    sumValues(replicas, TableStatistics::rewriteBacklogRowCount));
+            addCounter(
+                    "table.rewrites", "Installed rewrites", tags, sumValues(replicas, TableStatistics::rewriteCount));
+            addCounter(
+                    "table.flushed.bytes",
+                    "Data files written from write buffers",
+                    tags,
+                    sumValues(replicas, TableStatistics::flushedBytes));
+            addCounter(
+                    "table.rewritten.bytes",
+                    "Data files written from other files",
+                    tags,
+                    sumValues(replicas, TableStatistics::rewrittenBytes));
+        }
+    }
+
+    private void sampleMemory() {
+        MemoryUsage usage = storage.getMemoryUsage();
+        String description = "Storage memory by use; history is deletion chains and pinned sets";
+        addGauge("storage.memory.bytes", description, Tags.of("use", "write_buffers"), usage.writeBufferBytes());
+        addGauge("storage.memory.bytes", description, Tags.of("use", "primary_index"), usage.primaryIndexBytes());
+        addGauge("storage.memory.bytes", description, Tags.of("use", "history"), usage.historyBytes());
+        addGauge(
+                "storage.memory.limit.bytes",
+                "The storage budget, at which ingest gets backpressure",
+                Tags.empty(),
+                usage.limitBytes());
+        addGauge("memory.limit.bytes", "The node's memory setting", Tags.empty(), memoryLimitBytes);
+        addGauge(
+                "anonymous.memory.bytes",
+                "Resident memory that is not file-backed",
+                Tags.empty(),
+                Objects.requireNonNullElse(NodeReporter.readAnonymousMemoryBytes(), 0L));
+    }
+
+    private static long sumValues(List<TableStatistics> replicas, ToLongFunction<TableStatistics> value) {
+        return replicas.stream().mapToLong(value).sum();
+    }
+
+    private void addGauge(String name, String description, Tags tags, Number value) {
+        sampledMeters.add(Gauge.builder("livemirror." + name, () -> value)
+                .description(description)
+                .tags(tags)
+                .register(registry));
+    }
+
+    private void addCounter(String name, String description, Tags tags, Number value) {
+        sampledMeters.add(FunctionCounter.builder("livemirror." + name, this, _ -> value.doubleValue())
+                .description(description)
+                .tags(tags)
+                .register(registry));
+    }
+}

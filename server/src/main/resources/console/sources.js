@@ -1,0 +1,77 @@
+import { Plot } from "./plot.js";
+import { createTable } from "./table.js";
+
+const LAG_TARGET_MILLIS = 50;
+const lagPlot = new Plot(document.getElementById("lag-plot"));
+const ratePlot = new Plot(document.getElementById("rate-plot"));
+let previous = { timeMillis: 0, changeCounts: new Map() };
+
+const COLUMNS = [
+  { title: "Source", getValue: (source) => source.name },
+  { title: "Lag", isNumeric: true, getValue: (source) => formatLag(source.lag_ms) },
+  { title: "Status", getValue: (source) => source.problem ?? source.state },
+  { title: "Changes/s", isNumeric: true, getValue: (source) => formatCount(source.rate) },
+  { title: "Saved sequence", isNumeric: true, getValue: (source) => formatCount(source.saved_sequence) },
+  { title: "Leader", isNumeric: true, getValue: (source) => source.leader_node_id ?? "" },
+  { title: "Anomalies", isNumeric: true, getValue: (source) => formatCount(source.anomaly_count) },
+];
+
+/** Shows the rows of system.sources, problems and the slowest first, and returns the cluster's summary. */
+export function showSources(rows) {
+  const timeMillis = performance.now();
+  const sources = rows.map((row) => ({ ...row, problem: findProblem(row), rate: computeRate(row, timeMillis) }));
+  sources.sort((left, right) => Boolean(right.problem) - Boolean(left.problem) || right.lag_ms - left.lag_ms);
+  const lagMillis = Math.max(0, ...sources.filter(holdsSnapshot).map((source) => Number(source.lag_ms)));
+  const rate = sources.reduce((sum, source) => sum + source.rate, 0);
+  lagPlot.addSample(lagMillis);
+  if (previous.changeCounts.size > 0) {
+    ratePlot.addSample(rate);
+  }
+  previous = { timeMillis, changeCounts: new Map(rows.map((row) => [row.name, row.change_count])) };
+  document.getElementById("lag-value").textContent = formatLag(lagMillis);
+  document.getElementById("rate-value").textContent = formatCount(rate);
+  document.getElementById("sources-table").replaceChildren(createTable(COLUMNS, sources, (source) => (source.problem ? "unhealthy" : "")));
+  return summarizeSources(sources);
+}
+
+function summarizeSources(sources) {
+  const unhealthy = sources.filter((source) => source.problem);
+  if (unhealthy.length === 0) {
+    const text = sources.length === 0 ? "No sources yet. Create one with CREATE SOURCE." : `No source is more than ${LAG_TARGET_MILLIS} ms behind.`;
+    return { text, isHealthy: true };
+  }
+  const { name, lag_ms: lagMillis, problem } = unhealthy[0];
+  const lag = lagMillis === null ? "" : ` is ${formatLag(lagMillis)} behind`;
+  const others = unhealthy.length > 1 ? ` ${unhealthy.length - 1} more of ${sources.length} sources need attention.` : "";
+  return { text: `${name}${lag}: ${problem}.${others}`, isHealthy: false };
+}
+
+function holdsSnapshot(source) {
+  return source.state !== "finished" && source.state !== "staged";
+}
+
+/** Names the first stage of the data path that holds a source back, or returns null. */
+function findProblem(source) {
+  if (source.error) return source.error;
+  if (!holdsSnapshot(source)) return null;
+  if (source.leader_node_id === null) return "no node leads its log; a majority of its nodes must be running";
+  if (source.state === "loading") return `its initial load is in progress (${source.load_progress ?? `${formatCount(source.change_count)} changes so far`})`;
+  if (source.watermark !== null && source.lag_ms <= LAG_TARGET_MILLIS) return null;
+  if (source.sender_connected !== "t") return "no sender is connected";
+  if (source.watermark === null) return "its sender has sent no commit or heartbeat yet";
+  return source.saved_lag_ms < source.lag_ms / 2 ? "replay is behind the saved log" : "its sender is silent or behind, or the log's disks are slow";
+}
+
+function computeRate(source, timeMillis) {
+  const changeCount = source.change_count - (previous.changeCounts.get(source.name) ?? source.change_count);
+  return (Math.max(0, changeCount) * 1000) / (timeMillis - previous.timeMillis);
+}
+
+function formatLag(millis) {
+  if (millis === null) return "";
+  return millis < 1000 ? `${Number(millis).toFixed(1)} ms` : `${(millis / 1000).toLocaleString("en", { maximumFractionDigits: 1 })} s`;
+}
+
+function formatCount(count) {
+  return Math.round(count).toLocaleString("en");
+}
