@@ -1,6 +1,7 @@
 package io.livemirror.distribution;
 
 import static io.livemirror.distribution.fixture.ChangeLog.formatTransaction;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.distribution.fixture.CommandResult;
@@ -68,7 +69,7 @@ class ExportTest {
     void csvSeparatesNullFromEmptyAndKeepsTextAsText() throws Exception {
         Path file = directory.resolve("typed.csv");
         export("--query", "SELECT id, n1, t, v FROM typed ORDER BY id", file).requireSuccess();
-        assertThat(file).usingCharset("UTF-8").hasContent("id,n1,t,v\n1,-1.250,\"'=é,\n\",\"\"\n2,,,\n");
+        assertThat(file).usingCharset(UTF_8).hasContent("id,n1,t,v\n1,-1.250,\"'=é,\n\",\"\"\n2,,,\n");
     }
 
     @Test
