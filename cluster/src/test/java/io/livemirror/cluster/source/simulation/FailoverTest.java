@@ -1,0 +1,207 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How long faults delay visibility, in simulated time, and what restarted members may do. */
+class FailoverTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final Scheduler scheduler = cluster.scheduler;
+    private SimulatedSender sender;
+    private SimulatedNode leader;
+    private SimulatedNode servingFollower;
+    private SimulatedNode logFollower;
+
+    @BeforeEach
+    void startSource() {
+        cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
+        sender = cluster.addSender();
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        cluster.waitUntil("the source has a leader", cluster::isSettled);
+        scheduler.runFor(1500 * Scheduler.MILLISECOND);
+        leader = cluster.getNode(1);
+        servingFollower = cluster.getNode(2);
+        logFollower = cluster.getNode(3);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void killedLeaderIsReplacedWithoutWaitingForATimeout() {
+        leader.kill();
+
+        assertThat(measureMaximumLagMillis()).isLessThan(300);
+        assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
+    }
+
+    @Test
+    void pausedLeaderIsReplacedAndLeadsAgainLater() {
+        leader.process.pause();
+        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_500L);
+
+        leader.process.resume();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void isolatedLeaderRedirectsItsSender() {
+        cluster.network.partition(1, 2);
+        cluster.network.partition(1, 3);
+
+        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_500L);
+    }
+
+    @Test
+    void stoppingLeaderHandsOver() {
+        leader.beginStopping();
+
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
+        assertThat(leader.process.sourceNode.hasTransferableLeadership()).isFalse();
+    }
+
+    @Test
+    void leaderThatCannotSaveResigns() {
+        leader.maximumWriteNanos = 1_000 * Scheduler.SECOND;
+
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
+        assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
+    }
+
+    @Test
+    void leaderThatHearsNobodyResigns() {
+        cluster.network.block(2, 1);
+        cluster.network.block(3, 1);
+        scheduler.runFor(4 * Scheduler.SECOND);
+
+        assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
+        assertThat(isSaving()).isTrue();
+    }
+
+    @Test
+    void followerThatCannotHearTheLeaderDoesNotDeposeIt() {
+        long term = leader.findGroup(sender.sourceId).getTerm();
+        cluster.network.block(1, 3);
+        scheduler.runFor(3 * Scheduler.SECOND);
+        cluster.network.heal();
+        cluster.checkConvergence();
+
+        assertThat(leader.findGroup(sender.sourceId).getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void restartedFollowerCountsOnlyAfterTheThirdMemberConfirmsTheLeader() {
+        logFollower.kill();
+        servingFollower.kill();
+        servingFollower.start();
+        assertThat(isSaving()).isFalse();
+        assertThat(servingFollower.process.sourceNode.findStore(sender.sourceId))
+                .isNull();
+
+        logFollower.start();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void oldDiskAndAStaleMemberCannotElectALeader() {
+        SimulatedDisk backup = servingFollower.disk.copy();
+        cluster.network.partition(1, 3);
+        assertThat(isSaving()).isTrue();
+        leader.process.pause();
+        servingFollower.kill();
+        servingFollower.disk = backup;
+        servingFollower.start();
+        cluster.network.heal();
+        scheduler.runFor(3 * Scheduler.SECOND);
+        assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(leader);
+
+        leader.process.resume();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void emptyDiskCatchesUpFromACheckpoint() {
+        cluster.waitUntil(
+                "the log is truncated",
+                () -> leader.findGroup(sender.sourceId).getLog().getSnapshot().index() > 0);
+        servingFollower.kill();
+        servingFollower.wipeDisk();
+        servingFollower.start();
+
+        cluster.checkConvergence();
+        assertThat(servingFollower.restoreCount).isPositive();
+    }
+
+    @Test
+    void twoEmptyDisksNeedTheOperator() {
+        cluster.nodes.forEach(SimulatedNode::cutPower);
+        servingFollower.wipeDisk();
+        logFollower.wipeDisk();
+        cluster.nodes.forEach(SimulatedNode::start);
+        assertThat(isSaving()).isFalse();
+
+        assertThat(forceLeadership(logFollower)).isFalse();
+        assertThat(forceLeadership(leader)).isTrue();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void membersWithLostEntriesRejoinAForcedLeader() {
+        sender.generates = false;
+        cluster.objectStore.failureProbability = 1;
+        scheduler.runFor(Scheduler.SECOND / 2);
+        servingFollower.kill();
+        scheduler.runFor(Scheduler.SECOND / 2);
+        leader.process.pause();
+        logFollower.process.pause();
+        servingFollower.start();
+        // The lost entries are heartbeats.
+        cluster.logChecker.ignoreSource(sender.sourceId);
+        servingFollower.process.savedWatermarksAtStart.clear();
+        cluster.checksLag = false;
+
+        assertThat(forceLeadership(servingFollower)).isTrue();
+        cluster.objectStore.failureProbability = 0;
+        sender.generates = true;
+        assertThat(isSaving()).isTrue();
+        leader.process.resume();
+        logFollower.process.resume();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void sourceCanBeCreatedWhileANodeIsDown() {
+        logFollower.kill();
+        SimulatedSender created = cluster.addSender();
+
+        cluster.waitUntil("the new source saves", () -> created.savedSequence > 0);
+    }
+
+    private boolean forceLeadership(SimulatedNode node) {
+        CompletableFuture<Boolean> result = node.findGroup(sender.sourceId).forceLeadership();
+        cluster.waitUntil("the forced election ends", result::isDone);
+        return result.join();
+    }
+
+    private boolean isSaving() {
+        long generatedSequence = sender.history.getLastSequence();
+        return scheduler.runUntil(() -> sender.savedSequence > generatedSequence + 20, 3 * Scheduler.SECOND);
+    }
+
+    private long measureMaximumLagMillis() {
+        long maximumMicros = 0;
+        for (int sampleIndex = 0; sampleIndex < 600; sampleIndex++) {
+            scheduler.runFor(5 * Scheduler.MILLISECOND);
+            long snapshotMicros = cluster.snapshotChecker.chooseSnapshot(logFollower);
+            maximumMicros = Math.max(maximumMicros, scheduler.getWallMicros() - snapshotMicros);
+        }
+        return maximumMicros / 1_000;
+    }
+}

@@ -1,0 +1,200 @@
+package io.livemirror.cluster.source.simulation;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Injects random faults, any number at a time. The one limit is the one that the design assumes: a disk loses synced
+ * data only after the group has recovered from the previous such loss, and never as a source's only copy.
+ */
+final class FaultInjector {
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
+    private final List<Consumer<SimulatedNode>> faults = new ArrayList<>();
+    private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+    private boolean diskLossAllowed;
+    private boolean stopped;
+
+    FaultInjector(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        scheduler = cluster.scheduler;
+        List<Consumer<SimulatedNode>> allFaults = List.of(
+                this::kill,
+                this::cutPower,
+                this::cutAllPower,
+                this::stopGracefully,
+                this::pause,
+                this::isolate,
+                this::blockLink,
+                this::degradeNetwork,
+                this::slowDisk,
+                this::slowReplay,
+                this::failWrite,
+                this::loseDiskData,
+                this::loseDiskData,
+                this::jumpClocks,
+                this::failObjectStore,
+                this::moveSource,
+                _ -> cluster.addColumn());
+        // Each seed uses a subset, so that some runs repeat a few kinds of fault many times.
+        while (faults.size() < 2) {
+            allFaults.stream().filter(_ -> scheduler.drawChance(0.5)).forEach(faults::add);
+        }
+        scheduler.repeat((100 + scheduler.random.nextInt(900)) * Scheduler.MILLISECOND, this::injectFault);
+    }
+
+    /** Repairs everything. */
+    void stop() {
+        stopped = true;
+        List.copyOf(pendingRepairs).forEach(Runnable::run);
+        pendingRepairs.clear();
+        for (SimulatedNode node : cluster.nodes) {
+            node.disk.cancelWriteFailure();
+            node.start();
+        }
+    }
+
+    private void injectFault() {
+        if (stopped) {
+            return;
+        }
+        SimulatedNode leader = cluster.findLeader(scheduler.drawElement(cluster.senders).sourceId);
+        SimulatedNode node =
+                leader != null && scheduler.drawChance(0.3) ? leader : scheduler.drawElement(cluster.nodes);
+        if (scheduler.drawChance(0.3)) {
+            backups.put(node.id, node.disk.copy());
+        }
+        diskLossAllowed |= cluster.nodes.size() > 1 && cluster.isSettled();
+        scheduler.drawElement(faults).accept(node);
+    }
+
+    private void scheduleRepair(Runnable repair) {
+        pendingRepairs.add(repair);
+        long maximumNanos = scheduler.drawChance(0.5) ? 300 * Scheduler.MILLISECOND : 4 * Scheduler.SECOND;
+        scheduler.schedule(scheduler.random.nextLong(maximumNanos), () -> {
+            if (pendingRepairs.remove(repair)) {
+                repair.run();
+            }
+        });
+    }
+
+    private void kill(SimulatedNode node) {
+        node.kill();
+        scheduleRepair(node::start);
+    }
+
+    private void cutPower(SimulatedNode node) {
+        node.cutPower();
+        scheduleRepair(node::start);
+    }
+
+    private void cutAllPower(SimulatedNode unused) {
+        cluster.nodes.forEach(this::cutPower);
+    }
+
+    private void stopGracefully(SimulatedNode node) {
+        node.beginStopping();
+        scheduleRepair(() -> {
+            node.kill();
+            node.start();
+        });
+    }
+
+    private void pause(SimulatedNode node) {
+        SimulatedProcess process = node.process;
+        if (process != null) {
+            process.pause();
+            scheduleRepair(process::resume);
+        }
+    }
+
+    private void isolate(SimulatedNode node) {
+        cluster.nodes.forEach(other -> cluster.network.partition(node.id, other.id));
+        scheduleRepair(cluster.network::heal);
+    }
+
+    private void blockLink(SimulatedNode node) {
+        cluster.network.block(node.id, scheduler.drawElement(cluster.nodes).id);
+        cluster.network.block(scheduler.drawElement(cluster.nodes).id, node.id);
+        scheduleRepair(cluster.network::heal);
+    }
+
+    private void degradeNetwork(SimulatedNode unused) {
+        SimulatedNetwork network = cluster.network;
+        network.lossProbability = scheduler.random.nextDouble(0.3);
+        network.reorderProbability = scheduler.random.nextDouble(0.3);
+        network.maximumDelayNanos = (1 + scheduler.random.nextInt(50)) * Scheduler.MILLISECOND;
+        scheduleRepair(() -> {
+            network.lossProbability = 0;
+            network.reorderProbability = 0;
+            network.maximumDelayNanos = Scheduler.MILLISECOND;
+        });
+    }
+
+    private void slowDisk(SimulatedNode node) {
+        node.maximumWriteNanos = scheduler.drawChance(0.5) ? 100 * Scheduler.MILLISECOND : 4 * Scheduler.SECOND;
+        scheduleRepair(() -> node.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS);
+    }
+
+    private void slowReplay(SimulatedNode node) {
+        node.maximumReplayNanos = Scheduler.SECOND;
+        scheduleRepair(() -> node.maximumReplayNanos = SimulatedNode.HEALTHY_LATENCY_NANOS);
+    }
+
+    private void failWrite(SimulatedNode node) {
+        if (node.process != null) {
+            node.expectsFatalError = true;
+            node.disk.failNextWrite();
+            scheduleRepair(node::start);
+        }
+    }
+
+    /** Restarts a node with an old, an empty or a corrupt disk. */
+    private void loseDiskData(SimulatedNode node) {
+        if (!diskLossAllowed) {
+            return;
+        }
+        diskLossAllowed = false;
+        node.cutPower();
+        int kind = scheduler.random.nextInt(3);
+        scheduler.trace(() -> "nodeId=%d loses disk data: kind=%d".formatted(node.id, kind));
+        switch (kind) {
+            case 0 -> node.wipeDisk();
+            case 1 -> node.disk.flipRandomBit(cluster.options.logDirectory());
+            default -> node.disk = backups.getOrDefault(node.id, node.disk).copy();
+        }
+        scheduleRepair(node::start);
+    }
+
+    /** Moves a sender's clock and a node's clock back by the same amount, as on one machine. */
+    private void jumpClocks(SimulatedNode node) {
+        long offsetMicros = -scheduler.random.nextLong(4_000_000);
+        List<SimulatedNode> affectedNodes = scheduler.drawChance(0.5) ? cluster.nodes : List.of(node);
+        affectedNodes.forEach(affected -> affected.wallOffsetMicros = offsetMicros);
+        cluster.senders.forEach(sender -> sender.wallOffsetMicros = offsetMicros);
+        scheduleRepair(() -> {
+            affectedNodes.forEach(affected -> affected.wallOffsetMicros = 0);
+            cluster.senders.forEach(sender -> sender.wallOffsetMicros = 0);
+        });
+    }
+
+    private void failObjectStore(SimulatedNode unused) {
+        cluster.objectStore.failureProbability = scheduler.drawChance(0.5) ? 1 : 0.2;
+        scheduleRepair(() -> cluster.objectStore.failureProbability = 0);
+    }
+
+    private void moveSource(SimulatedNode unused) {
+        List<Integer> nodeIds =
+                new ArrayList<>(cluster.nodes.stream().map(node -> node.id).toList());
+        Collections.shuffle(nodeIds, scheduler.random);
+        int copyCount = Math.min(nodeIds.size(), scheduler.drawChance(0.9) ? 3 : 2);
+        cluster.moveSource(scheduler.drawElement(cluster.senders).sourceId, nodeIds.subList(0, copyCount));
+    }
+}

@@ -1,0 +1,72 @@
+package io.livemirror.cluster.source.simulation;
+
+import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.objectstore.ObjectStore;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** An object store in memory that can fail, after a write has or has not taken effect. */
+final class FaultyObjectStore implements ObjectStore {
+    final MemoryObjectStore reliableStore = new MemoryObjectStore();
+    double failureProbability;
+
+    private final Scheduler scheduler;
+
+    FaultyObjectStore(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public void put(String key, MemorySegment content) throws IOException {
+        failRandomly();
+        reliableStore.put(key, content);
+        failRandomly();
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
+        failRandomly();
+        boolean stored = reliableStore.putIfAbsent(key, content);
+        failRandomly();
+        return stored;
+    }
+
+    @Override
+    public byte[] get(String key) throws IOException {
+        failRandomly();
+        return reliableStore.get(key);
+    }
+
+    @Override
+    public MemorySegment map(String key, Arena arena) throws IOException {
+        failRandomly();
+        return reliableStore.map(key, arena);
+    }
+
+    @Override
+    public List<String> list(String prefix) throws IOException {
+        failRandomly();
+        return reliableStore.list(prefix);
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        failRandomly();
+        reliableStore.delete(key);
+    }
+
+    void runDisconnected(Runnable action) {
+        double previousProbability = failureProbability;
+        failureProbability = 1;
+        action.run();
+        failureProbability = previousProbability;
+    }
+
+    private void failRandomly() throws IOException {
+        if (scheduler.drawChance(failureProbability)) {
+            throw new IOException("the object store is unavailable");
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.livemirror.cluster.source.simulation;
+
+import java.util.function.Supplier;
+
+/** What every simulation checks. */
+enum Invariant {
+    /** No two nodes, and no two processes of one node, lead a group in the same term. */
+    SINGLE_LEADER_PER_TERM,
+    /** All members commit the same entry at an index. */
+    COMMITTED_ENTRIES_AGREE,
+    /** An acknowledged sequence is never lost, and a replica that has restarted answers only once it has it. */
+    SAVED_DATA_SURVIVES,
+    /** A saved watermark never passes a transaction that is not saved. */
+    ONLY_SENT_DATA_IS_SAVED,
+    /** Redelivery, fragments and out-of-order timestamps are not errors. */
+    VALID_DATA_IS_ACCEPTED,
+    /** A snapshot holds exactly the transactions at or below its timestamp, on every replica and while it is pinned. */
+    SNAPSHOT_IS_EXACT_PREFIX,
+    /** No change finds an unexpected or a missing key, as a repeated one would. */
+    NOTHING_IS_APPLIED_TWICE,
+    /** The reported lag is at least the age of the oldest saved transaction that the snapshot excludes. */
+    LAG_IS_AN_UPPER_BOUND,
+    /** Once faults stop, everything is saved and served where the placement says, and the logs are truncated. */
+    CLUSTER_CONVERGES;
+
+    void check(boolean holds, Supplier<String> description) {
+        if (!holds) {
+            throw new AssertionError(this + ": " + description.get());
+        }
+    }
+}

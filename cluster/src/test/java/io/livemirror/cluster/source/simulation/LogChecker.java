@@ -1,0 +1,79 @@
+package io.livemirror.cluster.source.simulation;
+
+import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.raft.RaftGroup;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Checks the Raft invariants after every cycle of every node. */
+final class LogChecker {
+    private final Map<Integer, GroupRecord> records = new TreeMap<>();
+
+    private final Scheduler scheduler;
+
+    private static final class GroupRecord {
+        final Map<RaftGroup, Integer> roleHashes = new HashMap<>();
+        final Map<Long, RaftGroup> leaders = new HashMap<>();
+        final Map<Long, Long> committedHashes = new HashMap<>();
+        final Map<RaftGroup, Long> checkedIndexes = new HashMap<>();
+    }
+
+    LogChecker(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Stops checking a source, because an operator has accepted the loss of committed entries. */
+    void ignoreSource(int sourceId) {
+        records.remove(sourceId);
+    }
+
+    void addSource(int sourceId) {
+        records.put(sourceId, new GroupRecord());
+    }
+
+    int countLeaderships() {
+        return records.values().stream()
+                .mapToInt(record -> record.leaders.size())
+                .sum();
+    }
+
+    void checkNode(SimulatedNode node) {
+        records.forEach((sourceId, record) -> {
+            RaftGroup group = node.findGroup(sourceId);
+            if (group != null) {
+                checkGroup(node.id, group, record);
+            }
+        });
+    }
+
+    private void checkGroup(int nodeId, RaftGroup group, GroupRecord record) {
+        int roleHash = Objects.hash(
+                group.getTerm(),
+                group.getLeaderId(),
+                group.isConfirmed(),
+                group.getLog().getVoterIds());
+        if (!Objects.equals(record.roleHashes.put(group, roleHash), roleHash)) {
+            scheduler.trace(() -> "nodeId=%d %s".formatted(nodeId, group));
+        }
+        // A sole voter leads before its term is durable, and does nothing visible until it has committed in that term.
+        if (group.isLeader() && (group.getLog().getVoterIds().size() > 1 || group.isCaughtUp())) {
+            Invariant.SINGLE_LEADER_PER_TERM.check(
+                    group.equals(record.leaders.computeIfAbsent(group.getTerm(), _ -> group)),
+                    () -> "nodeId=%d groupId=%d term=%d".formatted(nodeId, group.getGroupId(), group.getTerm()));
+        }
+        GroupLog log = group.getLog();
+        Long checkedIndex = record.checkedIndexes.put(group, group.getCommitIndex());
+        long startIndex = Math.max(
+                checkedIndex == null ? 0 : checkedIndex, log.getSnapshot().index());
+        for (long index = startIndex + 1; index <= group.getCommitIndex(); index++) {
+            long hash = log.getEntryTerm(index) << Integer.SIZE ^ Arrays.hashCode(log.findHeader(index));
+            long entryIndex = index;
+            Invariant.COMMITTED_ENTRIES_AGREE.check(
+                    record.committedHashes.computeIfAbsent(index, _ -> hash) == hash,
+                    () -> "nodeId=%d groupId=%d index=%d".formatted(nodeId, group.getGroupId(), entryIndex));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.livemirror.cluster.source.simulation;
+
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** Delivers messages between simulated nodes with delay, and optionally with loss, reordering and one-way partitions. */
+final class SimulatedNetwork {
+    double lossProbability;
+    double reorderProbability;
+    long maximumDelayNanos = Scheduler.MILLISECOND;
+
+    private final Scheduler scheduler;
+    private final SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private final Map<Link, Long> lastDeliveryNanos = new HashMap<>();
+    private long controlMessageCount;
+
+    private record Link(int senderId, int receiverId) {}
+
+    SimulatedNetwork(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Returns the transport of a new process, whose receivers run on {@code executor}. */
+    Transport connect(int nodeId, Executor executor) {
+        Endpoint endpoint = new Endpoint(nodeId, executor);
+        endpoints.put(nodeId, endpoint);
+        return endpoint;
+    }
+
+    /** Removes a node's process. Its peers notice at once only if it closes its connections. */
+    void disconnect(int nodeId, boolean closesConnections) {
+        endpoints.remove(nodeId);
+        for (Endpoint peer : endpoints.values()) {
+            if (closesConnections && !blockedLinks.contains(new Link(nodeId, peer.nodeId))) {
+                scheduler.schedule(
+                        drawDelayNanos(),
+                        () -> peer.executor.execute(
+                                () -> peer.receivers.values().forEach(receiver -> receiver.onDisconnected(nodeId))));
+            }
+        }
+    }
+
+    /** Loses what {@code senderId} sends to {@code receiverId}. */
+    void block(int senderId, int receiverId) {
+        blockedLinks.add(new Link(senderId, receiverId));
+    }
+
+    void partition(int firstId, int secondId) {
+        block(firstId, secondId);
+        block(secondId, firstId);
+    }
+
+    void heal() {
+        blockedLinks.clear();
+    }
+
+    long getControlMessageCount() {
+        return controlMessageCount;
+    }
+
+    long drawDelayNanos() {
+        return 20_000 + scheduler.random.nextLong(maximumDelayNanos);
+    }
+
+    private final class Endpoint implements Transport {
+        final int nodeId;
+        final Executor executor;
+        final Map<Channel, MessageReceiver> receivers = new EnumMap<>(Channel.class);
+
+        Endpoint(int nodeId, Executor executor) {
+            this.nodeId = nodeId;
+            this.executor = executor;
+        }
+
+        @Override
+        public int getLocalNodeId() {
+            return nodeId;
+        }
+
+        @Override
+        public void register(Channel channel, MessageReceiver receiver) {
+            receivers.put(channel, receiver);
+        }
+
+        @Override
+        public void send(int receiverId, Channel channel, ByteBuffer... parts) {
+            Link link = new Link(nodeId, receiverId);
+            controlMessageCount += channel == Channel.CONTROL ? 1 : 0;
+            if (blockedLinks.contains(link) || scheduler.drawChance(lossProbability)) {
+                return;
+            }
+            ByteBuffer message = ByteBuffer.allocate(
+                    Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
+            for (ByteBuffer part : parts) {
+                message.put(part.duplicate());
+            }
+            long deliveryNanos = scheduler.getNowNanos() + drawDelayNanos();
+            if (scheduler.drawChance(reorderProbability)) {
+                // Long enough to arrive after an election, or after the sender has restarted.
+                deliveryNanos += scheduler.random.nextLong(2 * Scheduler.SECOND);
+            } else {
+                deliveryNanos = lastDeliveryNanos.merge(link, deliveryNanos, Math::max);
+            }
+            scheduler.schedule(deliveryNanos - scheduler.getNowNanos(), () -> {
+                Endpoint target = endpoints.get(receiverId);
+                if (target != null) {
+                    target.executor.execute(() -> target.receivers.get(channel).onMessage(nodeId, message.flip()));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.livemirror.cluster.source.simulation;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.time.Clock;
+import io.livemirror.log.raft.RaftGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** A machine with a disk and clocks, which runs at most one process at a time. */
+final class SimulatedNode implements Clock {
+    static final long HEALTHY_LATENCY_NANOS = Scheduler.MILLISECOND;
+
+    final int id;
+    SimulatedDisk disk;
+    long wallOffsetMicros;
+    long maximumWriteNanos = HEALTHY_LATENCY_NANOS;
+    long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
+    int restoreCount;
+
+    /** Null while the node is down. */
+    SimulatedProcess process;
+
+    /** Whether a fault has been injected that may stop the process. */
+    boolean expectsFatalError;
+
+    private final SimulatedCluster cluster;
+    private final long monotonicOffsetNanos;
+
+    SimulatedNode(SimulatedCluster cluster, int id) {
+        this.cluster = cluster;
+        this.id = id;
+        monotonicOffsetNanos = cluster.scheduler.random.nextLong();
+        wipeDisk();
+    }
+
+    @Override
+    public long getWallMicros() {
+        return cluster.scheduler.getWallMicros() + wallOffsetMicros;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return cluster.scheduler.getNowNanos() + monotonicOffsetNanos / 2;
+    }
+
+    void start() {
+        if (process == null) {
+            cluster.scheduler.trace(() -> "nodeId=%d starts".formatted(id));
+            cluster.checksLag &= wallOffsetMicros == 0;
+            try {
+                process = new SimulatedProcess(cluster, this);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    void kill() {
+        stop(true);
+    }
+
+    void cutPower() {
+        stop(false);
+        disk = disk.copy();
+    }
+
+    /** Transfers leaderships, as a graceful stop does before the process ends. */
+    void beginStopping() {
+        if (process != null) {
+            process.sourceNode.getLog().beginStopping();
+        }
+    }
+
+    void wipeDisk() {
+        disk = new SimulatedDisk(cluster.scheduler.random);
+    }
+
+    boolean isReady() {
+        return process != null && process.sourceNode.isReady();
+    }
+
+    /** Returns null unless the process runs and has a member of the source's group. */
+    RaftGroup findGroup(int sourceId) {
+        return process == null ? null : process.sourceNode.findGroup(sourceId);
+    }
+
+    void onCycleEnded() {
+        cluster.logChecker.checkNode(this);
+    }
+
+    void onFatalError(LivemirrorException error) {
+        if (!expectsFatalError) {
+            throw error;
+        }
+        kill();
+    }
+
+    private void stop(boolean closesConnections) {
+        if (process != null) {
+            cluster.scheduler.trace(() -> "nodeId=%d stops".formatted(id));
+            process.end();
+            process = null;
+            disk.cancelWriteFailure();
+            cluster.network.disconnect(id, closesConnections);
+            cluster.senders.forEach(sender -> sender.onNodeStopped(id, closesConnections));
+        }
+    }
+}

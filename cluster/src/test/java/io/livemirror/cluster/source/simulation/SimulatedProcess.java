@@ -1,0 +1,187 @@
+package io.livemirror.cluster.source.simulation;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.source.SourceNode;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.storage.MemoryUsage;
+import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.engine.LocalStorageEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/** One run of a node: the production {@link SourceNode} and storage engine on simulated threads. */
+final class SimulatedProcess {
+    final SourceNode sourceNode;
+    final List<SnapshotPin> openPins = new ArrayList<>();
+    final Map<Integer, Long> savedWatermarksAtStart = new HashMap<>();
+
+    private final Scheduler scheduler;
+    private final SimulatedNode node;
+    private final CatalogService catalogs;
+    private final StorageEngine engine;
+    private final List<SourceStore> openedStores = new ArrayList<>();
+    private final Queue<Runnable> logTasks = new ArrayDeque<>();
+    private final List<Runnable> pausedTasks = new ArrayList<>();
+    private final Queue<Runnable> storageTasks = new ArrayDeque<>();
+    private final FaultyObjectStore objectStore;
+    private boolean running = true;
+    private boolean paused;
+    private long cycleNanos = Long.MAX_VALUE;
+
+    SimulatedProcess(SimulatedCluster cluster, SimulatedNode node) throws IOException {
+        this.node = node;
+        scheduler = cluster.scheduler;
+        objectStore = cluster.objectStore;
+        cluster.senders.forEach(sender -> savedWatermarksAtStart.put(sender.sourceId, sender.savedWatermarkMicros));
+        catalogs = new CatalogService(cluster.objectStore.reliableStore);
+        Executor backgroundExecutor = createExecutor(() -> 20 * Scheduler.MILLISECOND);
+        engine = new LocalStorageEngine(
+                new StorageConfiguration(Path.of("spill"), 256 << 20, 16, 64, 32, Duration.ofMillis(200), 16),
+                node.disk,
+                cluster.objectStore,
+                node,
+                task -> {
+                    storageTasks.add(task);
+                    backgroundExecutor.execute(() -> {
+                        storageTasks.remove(task);
+                        task.run();
+                    });
+                });
+        WalEnvironment environment = new WalEnvironment(
+                node.disk,
+                cluster.options.logDirectory(),
+                node,
+                scheduler.random.split(),
+                this::submitLogTask,
+                createExecutor(() -> node.maximumWriteNanos),
+                createExecutor(() -> Scheduler.MILLISECOND));
+        sourceNode = new SourceNode(
+                cluster.options,
+                environment,
+                cluster.network.connect(node.id, this::runTask),
+                catalogs,
+                new TrackingEngine(),
+                createExecutor(() -> node.maximumReplayNanos),
+                backgroundExecutor);
+        scheduleCycle(0);
+    }
+
+    /** Runs {@code task} now, after a pause ends, or never if the process has ended. */
+    void runTask(Runnable task) {
+        if (paused) {
+            pausedTasks.add(task);
+        } else if (running) {
+            task.run();
+        }
+    }
+
+    void refreshCatalog() {
+        runTask(catalogs::refresh);
+    }
+
+    boolean isResponsive() {
+        return running && !paused;
+    }
+
+    void pause() {
+        paused = running;
+    }
+
+    void resume() {
+        paused = false;
+        List<Runnable> tasks = List.copyOf(pausedTasks);
+        pausedTasks.clear();
+        tasks.forEach(this::runTask);
+    }
+
+    /** Ends the process, and frees its native memory. */
+    void end() {
+        running = false;
+        paused = false;
+        openPins.forEach(SnapshotPin::close);
+        openedStores.forEach(SourceStore::close);
+        // Pending jobs hold memory until they have run, but must have no effect on the object store any more.
+        objectStore.runDisconnected(() -> {
+            while (!storageTasks.isEmpty()) {
+                storageTasks.remove().run();
+            }
+        });
+        engine.close();
+    }
+
+    private Executor createExecutor(LongSupplier maximumDelayNanos) {
+        return task ->
+                scheduler.schedule(scheduler.random.nextLong(maximumDelayNanos.getAsLong()), () -> runTask(task));
+    }
+
+    private void submitLogTask(Runnable task) {
+        logTasks.add(task);
+        scheduleCycle(scheduler.random.nextLong(Scheduler.MILLISECOND / 2));
+    }
+
+    private void scheduleCycle(long delayNanos) {
+        long dueNanos = scheduler.getNowNanos() + Math.max(1, delayNanos);
+        if (dueNanos < cycleNanos) {
+            cycleNanos = dueNanos;
+            scheduler.schedule(dueNanos - scheduler.getNowNanos(), () -> {
+                if (cycleNanos == dueNanos) {
+                    runTask(this::runCycle);
+                }
+            });
+        }
+    }
+
+    private void runCycle() {
+        cycleNanos = Long.MAX_VALUE;
+        try {
+            for (Runnable task = logTasks.poll(); task != null; task = logTasks.poll()) {
+                task.run();
+            }
+            scheduleCycle(sourceNode.runCycle());
+        } catch (LivemirrorException e) {
+            node.onFatalError(e);
+            return;
+        }
+        node.onCycleEnded();
+    }
+
+    /** Remembers the stores, which a killed process does not close by itself. */
+    private final class TrackingEngine implements StorageEngine {
+        @Override
+        public SourceStore openStore(int sourceId, String checkpointName, StoreListener listener) throws IOException {
+            SourceStore store = engine.openStore(sourceId, checkpointName, listener);
+            node.restoreCount += checkpointName == null ? 0 : 1;
+            openedStores.add(store);
+            return store;
+        }
+
+        @Override
+        public void deleteSourceObjects(int sourceId) throws IOException {
+            engine.deleteSourceObjects(sourceId);
+        }
+
+        @Override
+        public MemoryUsage getMemoryUsage() {
+            return engine.getMemoryUsage();
+        }
+
+        @Override
+        public void close() {
+            engine.close();
+        }
+    }
+}

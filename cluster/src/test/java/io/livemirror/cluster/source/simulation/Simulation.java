@@ -1,0 +1,68 @@
+package io.livemirror.cluster.source.simulation;
+
+import java.util.List;
+
+/**
+ * One random run: a phase with faults, then a phase in which the cluster must converge. {@link #main} runs a range of
+ * seeds; docs/replication.md has the command.
+ */
+public final class Simulation {
+    private static final List<Integer> NODE_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5);
+
+    private Simulation() {}
+
+    /** What a run did, which shows that it tested something and that it is reproducible. */
+    record Summary(long eventCount, long savedCount, int snapshotCount, int leadershipCount, int restoreCount) {
+        Summary add(Summary other) {
+            return new Summary(
+                    eventCount + other.eventCount,
+                    savedCount + other.savedCount,
+                    snapshotCount + other.snapshotCount,
+                    leadershipCount + other.leadershipCount,
+                    restoreCount + other.restoreCount);
+        }
+    }
+
+    /** Runs the seeds from {@code arguments[0]} up to {@code arguments[1]}, exclusive, and prints those that fail. */
+    public static void main(String[] arguments) {
+        Summary total = new Summary(0, 0, 0, 0, 0);
+        int failureCount = 0;
+        for (long seed = Long.parseLong(arguments[0]); seed < Long.parseLong(arguments[1]); seed++) {
+            try {
+                total = total.add(runSeed(seed));
+            } catch (AssertionError | RuntimeException e) {
+                failureCount++;
+                System.out.printf("seed=%d failed: ", seed);
+                e.printStackTrace(System.out);
+            }
+        }
+        System.out.printf("seeds=%s..%s failureCount=%d %s%n", arguments[0], arguments[1], failureCount, total);
+        System.exit(failureCount == 0 ? 0 : 1);
+    }
+
+    static Summary runSeed(long seed) {
+        try (SimulatedCluster cluster =
+                new SimulatedCluster(seed, NODE_COUNTS.get((int) (seed % NODE_COUNTS.size())))) {
+            Scheduler scheduler = cluster.scheduler;
+            for (int remaining = 1 + scheduler.random.nextInt(2); remaining > 0; remaining--) {
+                cluster.addSender().injectsFaults = true;
+            }
+            if (scheduler.drawChance(0.3)) {
+                // An idle source must not keep old segments of the write-ahead log.
+                cluster.finishSource(cluster.createSource());
+            }
+            FaultInjector faults = new FaultInjector(cluster);
+            scheduler.runFor(12 * Scheduler.SECOND);
+            faults.stop();
+            cluster.checkConvergence();
+            return new Summary(
+                    scheduler.getEventCount(),
+                    cluster.senders.stream()
+                            .mapToLong(sender -> sender.savedSequence)
+                            .sum(),
+                    cluster.snapshotChecker.getCheckedSnapshotCount(),
+                    cluster.logChecker.countLeaderships(),
+                    cluster.nodes.stream().mapToInt(node -> node.restoreCount).sum());
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.source.WatermarkView;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Lag, the horizon, and the traffic that spreads them. */
+class WatermarkTest {
+    private static final long LIMIT_MICROS = 50_000;
+
+    @Test
+    void silentSourceIsNamedAndHoldsTheHorizon() {
+        try (SimulatedCluster cluster = startCluster()) {
+            SimulatedSender silent = cluster.senders.getLast();
+            silent.generates = false;
+            silent.sendsHeartbeats = false;
+            cluster.scheduler.runFor(3 * Scheduler.SECOND);
+
+            WatermarkView view =
+                    cluster.getNode(3).process.sourceNode.getWatermarks().getCurrentView();
+            int[] sourceIds = {cluster.senders.getFirst().sourceId, silent.sourceId};
+            WatermarkView.Lag lag = view.computeLag(sourceIds, silent.savedWatermarkMicros);
+            assertThat(lag.slowestSourceId()).isEqualTo(silent.sourceId);
+            assertThat(lag.lagMicros()).isBetween(3_000_000L, 3_000_000 + LIMIT_MICROS);
+            assertThat(view.getHorizonMicros()).isEqualTo(silent.savedWatermarkMicros);
+        }
+    }
+
+    @Test
+    void backwardJumpOfAllClocksIsReportedAsLagUntilTheyCatchUp() {
+        try (SimulatedCluster cluster = startCluster()) {
+            setClockOffset(cluster, -3_000_000);
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(3)))
+                    .isGreaterThan(1_900_000);
+
+            cluster.scheduler.runFor(4 * Scheduler.SECOND);
+            assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(3)))
+                    .isLessThan(LIMIT_MICROS);
+        }
+    }
+
+    @Test
+    void lagCountsTheLastContactEvenIfTheWatermarkIsInTheFuture() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            int sourceId = cluster.createSource();
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            long futureMicros = cluster.scheduler.getWallMicros() + 4_000_000;
+            new ScriptedStream(cluster, sourceId, 0).addHeartbeat(futureMicros).send();
+            cluster.scheduler.runFor(Scheduler.SECOND);
+
+            WatermarkView.Lag lag = cluster.getNode(1)
+                    .process
+                    .sourceNode
+                    .getWatermarks()
+                    .getCurrentView()
+                    .computeLag(new int[] {sourceId}, futureMicros);
+            assertThat(lag.lagMicros()).isGreaterThan(1_000_000);
+            assertThat(lag.clockSkewMicros()).isBetween(3_900_000L, 4_000_000L);
+        }
+    }
+
+    @Test
+    void horizonAdvancesWithoutItsCoordinator() {
+        try (SimulatedCluster cluster = startCluster()) {
+            cluster.getNode(1).kill();
+            cluster.scheduler.runFor(3 * Scheduler.SECOND);
+
+            WatermarkView view =
+                    cluster.getNode(3).process.sourceNode.getWatermarks().getCurrentView();
+            assertThat(cluster.scheduler.getWallMicros() - view.getHorizonMicros())
+                    .isBetween(500_000L, 1_000_000L);
+        }
+    }
+
+    @Test
+    void idleTrafficIsLinearInTheNodeCount() {
+        int nodeCount = 30;
+        try (SimulatedCluster cluster = new SimulatedCluster(1, nodeCount)) {
+            IntStream.range(0, nodeCount).forEach(_ -> cluster.createSource());
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            long startCount = cluster.network.getControlMessageCount();
+            cluster.scheduler.runFor(Scheduler.SECOND);
+
+            assertThat(cluster.network.getControlMessageCount() - startCount).isBetween(1L, 22L * nodeCount);
+        }
+    }
+
+    private static SimulatedCluster startCluster() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
+        cluster.addSender();
+        cluster.addSender();
+        cluster.waitUntil("the sources have leaders", cluster::isSettled);
+        cluster.scheduler.runFor(2 * Scheduler.SECOND);
+        assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(3))).isLessThan(LIMIT_MICROS);
+        return cluster;
+    }
+
+    private static void setClockOffset(SimulatedCluster cluster, long offsetMicros) {
+        cluster.nodes.forEach(node -> node.wallOffsetMicros = offsetMicros);
+        cluster.senders.forEach(sender -> sender.wallOffsetMicros = offsetMicros);
+    }
+}
