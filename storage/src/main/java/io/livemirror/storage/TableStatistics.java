@@ -1,5 +1,8 @@
 package io.livemirror.storage;
 
+import io.livemirror.core.encoding.ColumnStatistics;
+import java.util.Map;
+
 /**
  * The current size of one table of one source. The rewrite and byte counters start at 0 when the store is opened.
  *
@@ -8,6 +11,7 @@ package io.livemirror.storage;
  * @param flushedBytes the bytes of data files that this replica wrote from write buffers
  * @param rewrittenBytes the bytes of data files that this replica wrote from other files
  * @param rewriteBacklogRowCount the dead rows in files beyond half of the live rows, which rewrites have yet to drop
+ * @param columnRanges estimated bounds of the fixed-width columns, by column id, from a sample of the row groups
  */
 public record TableStatistics(
         int tableId,
@@ -21,4 +25,5 @@ public record TableStatistics(
         long rewriteCount,
         long flushedBytes,
         long rewrittenBytes,
-        long rewriteBacklogRowCount) {}
+        long rewriteBacklogRowCount,
+        Map<Integer, ColumnStatistics> columnRanges) {}

@@ -77,6 +77,9 @@ public final class CheckpointCoordinator {
     public void setUploadTerm(long termNumber) {
         if (termNumber != role.getTermNumber()) {
             role.setTermNumber(termNumber);
+            if (unreadName != null) {
+                role.setCommittedNames(null);
+            }
             chain = null;
             scheduler.setCheckpointTimestamp(Long.MAX_VALUE);
             scheduler.requestRound();
@@ -92,7 +95,7 @@ public final class CheckpointCoordinator {
         if (term == null || isWriting) {
             return false;
         }
-        boolean isBlocked = scheduler.isFlushing() || hasReservedUnreferenceableGroup();
+        boolean isBlocked = scheduler.blocksCheckpoint() || hasReservedUnreferenceableGroup();
         waitingUntilNanos = source.clock().getMonotonicNanos() + (isBlocked ? WAIT_NANOS : 0);
         if (isBlocked) {
             return false;

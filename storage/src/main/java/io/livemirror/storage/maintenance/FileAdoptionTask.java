@@ -26,6 +26,6 @@ final class FileAdoptionTask extends RowGroupReplacement {
 
     @Override
     protected void recordInstall(RowGroup installed) {
-        table.recordInstall(object.name().kind() == ObjectName.Kind.REWRITE, 0);
+        table.getCounters().recordInstall(object.name().kind() == ObjectName.Kind.REWRITE, 0);
     }
 }

@@ -69,7 +69,7 @@ public final class FileWriteTask extends RowGroupReplacement {
 
     @Override
     protected void recordInstall(RowGroup installed) {
-        table.recordInstall(isRewrite, installed.getData().getByteSize());
+        table.getCounters().recordInstall(isRewrite, installed.getData().getByteSize());
         role.recordUpload(table.getId(), installed.getObject());
     }
 }

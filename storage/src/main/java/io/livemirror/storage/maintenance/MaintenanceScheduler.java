@@ -82,8 +82,8 @@ public final class MaintenanceScheduler {
         }
     }
 
-    public boolean isFlushing() {
-        return entries.values().stream().anyMatch(entry -> entry.maintenance.isFlushing());
+    public boolean blocksCheckpoint() {
+        return entries.values().stream().anyMatch(entry -> entry.maintenance.blocksCheckpoint());
     }
 
     /** Does one bounded step, and returns whether more is due. */

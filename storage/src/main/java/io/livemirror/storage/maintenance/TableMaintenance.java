@@ -35,6 +35,7 @@ final class TableMaintenance {
     private final JobSlot localFlushSlot;
     private final JobSlot rewriteSlot;
     private final JobSlot indexSlot;
+    private final JobSlot runAdoptionSlot;
     private final JobSlot localIndexSlot;
     private final JobSlot indexMergeSlot;
     private boolean hasWaitingBuffers;
@@ -51,6 +52,7 @@ final class TableMaintenance {
         localFlushSlot = new JobSlot(context, onJobFinished);
         rewriteSlot = new JobSlot(context, onJobFinished);
         indexSlot = new JobSlot(context, onJobFinished);
+        runAdoptionSlot = new JobSlot(context, onJobFinished);
         localIndexSlot = new JobSlot(context, onJobFinished);
         indexMergeSlot = new JobSlot(context, onJobFinished);
         nextRewritePlanningNanos = source.clock().getMonotonicNanos();
@@ -64,9 +66,12 @@ final class TableMaintenance {
         return !adoptions.isEmpty();
     }
 
-    /** Returns whether a job is replacing row groups that a checkpoint might have to flush. */
-    boolean isFlushing() {
-        return flushSlot.isRunning() || localFlushSlot.isRunning();
+    /**
+     * Returns whether a job is replacing row groups that a checkpoint would flush, or is adopting an object. That object
+     * would be garbage by a checkpoint cut now, and referenced by the next one.
+     */
+    boolean blocksCheckpoint() {
+        return flushSlot.isRunning() || localFlushSlot.isRunning() || runAdoptionSlot.isRunning();
     }
 
     /** Returns whether it should be called again at once. */
@@ -98,8 +103,8 @@ final class TableMaintenance {
         if (flushSlot.isReady(nowNanos)) {
             flushSlot.submitTask(adoptions.pollFileAdoption());
         }
-        if (indexSlot.isReady(nowNanos)) {
-            indexSlot.submitTask(adoptions.pollRunAdoption());
+        if (runAdoptionSlot.isReady(nowNanos)) {
+            runAdoptionSlot.submitTask(adoptions.pollRunAdoption());
         }
     }
 

@@ -24,13 +24,11 @@ public final class TableStore {
     private final int id;
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
-    private TableSchema schema;
+    private final TableCounters counters = new TableCounters();
+    private volatile TableSchema schema;
     private volatile TableVersion version;
     private boolean isClosed;
     private boolean isChanged = true;
-    private long rewriteCount;
-    private long flushedBytes;
-    private long rewrittenBytes;
 
     TableStore(SourceContext context, TableSchema schema) {
         this.context = context;
@@ -234,49 +232,13 @@ public final class TableStore {
         return context.snapshots().publishTable(id, next);
     }
 
-    /** Counts an installed data file. {@code writtenBytes} is 0 if another replica wrote it. */
-    public void recordInstall(boolean isRewrite, long writtenBytes) {
-        if (isRewrite) {
-            rewriteCount++;
-            rewrittenBytes += writtenBytes;
-        } else {
-            flushedBytes += writtenBytes;
-        }
+    public TableCounters getCounters() {
+        return counters;
     }
 
     /** Thread-safe; on another thread than the replay thread the counts can be slightly out of date. */
     public TableStatistics computeStatistics() {
-        TableVersion current = version;
-        TableEpoch epoch = current.epochs().getLast();
-        long liveRowCount = 0;
-        long storedRowCount = 0;
-        long fileBytes = 0;
-        long excessDeadRowCount = 0;
-        int fileCount = 0;
-        for (RowGroup group : current.groups().getAll()) {
-            int groupLiveCount = group.getFirstRowId() < epoch.floorRowId() ? 0 : group.getLiveRowCount();
-            liveRowCount += groupLiveCount;
-            storedRowCount += group.getStoredRowCount();
-            excessDeadRowCount -= groupLiveCount / 2;
-            if (!group.isInMemory()) {
-                fileCount++;
-                fileBytes += group.getData().getByteSize();
-                excessDeadRowCount += group.getStoredRowCount() - groupLiveCount;
-            }
-        }
-        return new TableStatistics(
-                id,
-                epoch.getState(),
-                liveRowCount,
-                storedRowCount - liveRowCount,
-                current.groups().getAll().size(),
-                fileCount,
-                fileBytes,
-                Arrays.stream(current.runs()).mapToLong(IndexRun::getByteSize).sum(),
-                rewriteCount,
-                flushedBytes,
-                rewrittenBytes,
-                Math.max(0, excessDeadRowCount));
+        return counters.computeStatistics(schema, version);
     }
 
     /** Retires all parts. New pins must already be unable to see the table. */
