@@ -151,7 +151,7 @@ final class GatewayQuery {
                 task,
                 request.memoryLimitBytes(),
                 new SnapshotEvaluationContext(
-                        request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros()),
+                        request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros(), task),
                 request.isAggregateCacheEnabled(),
                 request.isAnalyzed());
         GatherExecution.Query query = null;

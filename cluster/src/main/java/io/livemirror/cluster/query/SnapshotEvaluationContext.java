@@ -3,12 +3,14 @@ package io.livemirror.cluster.query;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.scheduler.QueryTask;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
-/** A session's values, with the timestamp of the query's snapshot. */
+/** A session's values, with the timestamp of the query's snapshot, and its task for functions that block. */
 record SnapshotEvaluationContext(
-        EvaluationContext session, @Nullable Long snapshotTimestampMicros) implements EvaluationContext {
+        EvaluationContext session, @Nullable Long snapshotTimestampMicros, QueryTask task)
+        implements EvaluationContext {
     @Override
     public @Nullable Long findSnapshotTimestampMicros() {
         return snapshotTimestampMicros;
@@ -51,6 +53,6 @@ record SnapshotEvaluationContext(
 
     @Override
     public <T> T getService(Class<T> serviceClass) {
-        return session.getService(serviceClass);
+        return serviceClass == QueryTask.class ? serviceClass.cast(task) : session.getService(serviceClass);
     }
 }

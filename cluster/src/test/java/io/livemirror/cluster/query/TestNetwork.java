@@ -1,0 +1,72 @@
+package io.livemirror.cluster.query;
+
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+
+/** Connects query services in one process. One thread delivers all messages, which can be dropped or held. */
+final class TestNetwork implements AutoCloseable {
+    private final ExecutorService deliveryThread = Executors.newSingleThreadExecutor();
+    private final Map<Integer, MessageReceiver> receivers = new ConcurrentHashMap<>();
+    private volatile Predicate<Message> dropRule = _ -> false;
+    final Queue<Message> sentMessages = new ConcurrentLinkedQueue<>();
+
+    record Message(int senderId, int receiverId, MessageType type, int length) {
+        boolean involvesNode(int nodeId) {
+            return senderId == nodeId || receiverId == nodeId;
+        }
+    }
+
+    void dropMessages(Predicate<Message> rule) {
+        dropRule = rule;
+    }
+
+    void reportDisconnection(int nodeId) {
+        deliveryThread.execute(() -> receivers.values().forEach(receiver -> receiver.onDisconnected(nodeId)));
+    }
+
+    Transport connectNode(int localNodeId) {
+        return new Transport() {
+            @Override
+            public int getLocalNodeId() {
+                return localNodeId;
+            }
+
+            @Override
+            public void send(int nodeId, Channel channel, ByteBuffer... parts) {
+                ByteBuffer content = ByteBuffer.allocate(
+                        Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
+                Arrays.stream(parts).forEach(part -> content.put(part.duplicate()));
+                Message message = new Message(
+                        localNodeId, nodeId, MessageType.readType(content.flip().duplicate()), content.limit());
+                sentMessages.add(message);
+                synchronized (deliveryThread) {
+                    if (!deliveryThread.isShutdown() && !dropRule.test(message)) {
+                        deliveryThread.execute(() -> receivers.get(nodeId).onMessage(localNodeId, content));
+                    }
+                }
+            }
+
+            @Override
+            public void register(Channel channel, MessageReceiver receiver) {
+                receivers.put(localNodeId, receiver);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        synchronized (deliveryThread) {
+            deliveryThread.shutdownNow();
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package io.livemirror.cluster.query;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.time.Clock;
+import io.livemirror.core.type.DataType;
+import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.engine.LocalStorageEngine;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Three query services over real stores, without a log: a test applies changes to both serving replicas itself. Source
+ * {@code i}, from 1 to 3, is served by node {@code i} and the next one.
+ */
+final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
+    static final List<Integer> IDS = List.of(1, 2, 3);
+    static final TableSchema TABLE = new TableSchema(
+            100,
+            1,
+            "public",
+            "item",
+            List.of(
+                    new ColumnSchema(0, "id", DataType.BIGINT, false, null),
+                    new ColumnSchema(1, "payload", DataType.TEXT, true, null)),
+            List.of(0));
+
+    final TestNetwork network = new TestNetwork();
+    final Map<Integer, QueryService> services = new TreeMap<>();
+    final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    volatile long sourceClockMicros;
+    volatile long horizonMicros = SourceWatermark.NO_WATERMARK;
+
+    private final Map<Integer, SortedMap<Integer, SourceStore>> storesByNode = new TreeMap<>();
+    private final List<StorageEngine> engines = new ArrayList<>();
+    private final CatalogEditor catalog = new CatalogEditor(Catalog.createInitial("test"));
+
+    TestQueryCluster(Path directory, int maxRunningQueries) throws IOException {
+        for (int sourceId : IDS) {
+            Placement placement = new Placement(IDS, IDS, getServingNodeIds(sourceId), sourceId);
+            catalog.putSource(new SourceDefinition(sourceId, "source_" + sourceId, false, false, placement, null));
+        }
+        for (int nodeId : IDS) {
+            Path nodeDirectory = directory.resolve("node_" + nodeId);
+            StorageEngine engine = new LocalStorageEngine(
+                    StorageConfiguration.createDefault(nodeDirectory.resolve("storage"), 1L << 30),
+                    Disk.LOCAL,
+                    new MemoryObjectStore(),
+                    Clock.SYSTEM,
+                    Runnable::run);
+            engines.add(engine);
+            SortedMap<Integer, SourceStore> stores = new TreeMap<>();
+            for (int sourceId : IDS) {
+                if (getServingNodeIds(sourceId).contains(nodeId)) {
+                    stores.put(sourceId, engine.openStore(sourceId, null, new IgnoringListener()));
+                    stores.get(sourceId).defineTable(TABLE);
+                }
+            }
+            storesByNode.put(nodeId, stores);
+            QueryServiceOptions options =
+                    new QueryServiceOptions(nodeDirectory.resolve("spill"), 1L << 30, 1L << 29, 3, maxRunningQueries);
+            services.put(
+                    nodeId, QueryService.start(options, network.connectNode(nodeId), this, new FixedStores(stores)));
+        }
+    }
+
+    Catalog getCatalog() {
+        return catalog.getCatalog();
+    }
+
+    void stageSource(int sourceId) {
+        catalog.putSource(getCatalog().sources().get(sourceId).withStaged(true));
+    }
+
+    SourceStore getStore(int nodeId, int sourceId) {
+        return storesByNode.get(nodeId).get(sourceId);
+    }
+
+    /** Applies one transaction to both replicas of a source, and makes it visible. */
+    void commitTransaction(int sourceId, long timestampMicros, Consumer<ChangeBatchBuilder> changes) {
+        ChangeBatchBuilder builder = new ChangeBatchBuilder(
+                0,
+                (_, encoded) -> getServingNodeIds(sourceId)
+                        .forEach(nodeId -> getStore(nodeId, sourceId)
+                                .applyBatch(ChangeBatchCodec.decode(ByteBuffer.wrap(encoded), (_, _) -> TABLE))));
+        builder.beginTransaction(1, timestampMicros);
+        changes.accept(builder);
+        builder.commit();
+        builder.flush();
+        advanceWatermark(sourceId, timestampMicros);
+    }
+
+    /** Inserts, in each source, the ids below {@code 3 * rowCount} that are congruent to it. */
+    void insertRows(long timestampMicros, int rowCount, int payloadLength) {
+        ChangeRow row = new ChangeRow(TABLE);
+        for (int sourceId : IDS) {
+            commitTransaction(sourceId, timestampMicros, builder -> {
+                for (long index = 0; index < rowCount; index++) {
+                    row.setLong(0, 3 * index + sourceId - 1);
+                    row.setText(1, "p".repeat(payloadLength) + index);
+                    builder.insert(row);
+                }
+            });
+        }
+    }
+
+    void advanceWatermark(int sourceId, long watermarkMicros) {
+        getServingNodeIds(sourceId).forEach(nodeId -> getStore(nodeId, sourceId).advanceWatermark(watermarkMicros));
+    }
+
+    /** Truncates the table everywhere, and moves every horizon past all earlier snapshots. */
+    void discardHistory(long timestampMicros) {
+        IDS.forEach(sourceId -> commitTransaction(sourceId, timestampMicros, builder -> builder.truncate(TABLE)));
+        storesByNode
+                .values()
+                .forEach(stores -> stores.values().forEach(store -> {
+                    store.advanceHorizon(timestampMicros);
+                    store.doWork();
+                }));
+    }
+
+    @Override
+    public WatermarkView getView() {
+        return new View();
+    }
+
+    @Override
+    public WatermarkView waitForAdvance(WatermarkView previousView, long timeoutNanos) throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(Math.min(timeoutNanos, 1_000_000));
+        return getView();
+    }
+
+    @Override
+    public void close() {
+        services.values().forEach(QueryService::close);
+        network.close();
+        storesByNode.values().forEach(stores -> stores.values().forEach(SourceStore::close));
+        engines.forEach(StorageEngine::close);
+    }
+
+    private static List<Integer> getServingNodeIds(int sourceId) {
+        return List.of(sourceId, sourceId % 3 + 1);
+    }
+
+    private final class View implements WatermarkView {
+        @Override
+        public SourceWatermark findSource(int sourceId) {
+            List<SourceWatermark.Replica> replicas = getServingNodeIds(sourceId).stream()
+                    .filter(nodeId -> !unreachableNodeIds.contains(nodeId))
+                    .map(nodeId -> new SourceWatermark.Replica(
+                            nodeId, getStore(nodeId, sourceId).getWatermark()))
+                    .sorted(Comparator.comparingLong(SourceWatermark.Replica::watermarkMicros)
+                            .reversed())
+                    .toList();
+            long watermark = replicas.getFirst().watermarkMicros();
+            return new SourceWatermark(sourceId, watermark, watermark == SourceWatermark.FINISHED_WATERMARK, replicas);
+        }
+
+        @Override
+        public long getHorizonMicros() {
+            return horizonMicros;
+        }
+
+        @Override
+        public Lag computeLag(int[] sourceIds, long snapshotMicros) {
+            int slowestSourceId = Arrays.stream(sourceIds)
+                    .boxed()
+                    .min(Comparator.comparingLong(id -> findSource(id).watermarkMicros()))
+                    .orElseThrow();
+            return new Lag(Math.max(0, sourceClockMicros - snapshotMicros), slowestSourceId, 0);
+        }
+    }
+
+    private record FixedStores(SortedMap<Integer, SourceStore> stores) implements ServingStores {
+        @Override
+        public SourceStore findStore(int sourceId) {
+            return stores.get(sourceId);
+        }
+
+        @Override
+        public SortedMap<Integer, SourceStore> getStores() {
+            return stores;
+        }
+    }
+
+    private static final class IgnoringListener implements StoreListener {
+        @Override
+        public void onWorkAvailable() {}
+
+        @Override
+        public void onFilesUploaded(long uploadTerm, byte[] announcement) {}
+
+        @Override
+        public void onCheckpointWritten(long uploadTerm, String checkpointName) {}
+
+        @Override
+        public void onCheckpointFailed(long uploadTerm, IOException cause) {}
+    }
+}

@@ -1,0 +1,92 @@
+package io.livemirror.execution.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Tests the slot limit, priorities, cancellation and failure of parallel loops. */
+@Timeout(60)
+final class QuerySchedulerTest {
+    @Test
+    void processesEachItemOnceWithinTheSlotLimit() {
+        AtomicInteger runningCount = new AtomicInteger();
+        AtomicInteger peakCount = new AtomicInteger();
+        AtomicLong indexSum = new AtomicLong();
+        try (QueryScheduler scheduler = new QueryScheduler(3)) {
+            List<CompletableFuture<Void>> futures = new ArrayList<>();
+            for (int taskIndex = 0; taskIndex < 10; taskIndex++) {
+                QueryTask task = scheduler.createTask(taskIndex % 2 == 0);
+                futures.add(CompletableFuture.runAsync(
+                        () -> task.runParallel(200, () -> itemIndex -> {
+                            peakCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+                            LockSupport.parkNanos(100_000);
+                            indexSum.addAndGet(itemIndex);
+                            runningCount.decrementAndGet();
+                        }),
+                        task::start));
+            }
+            futures.forEach(CompletableFuture::join);
+        }
+        assertThat(indexSum.get()).isEqualTo(10L * 199 * 200 / 2);
+        assertThat(peakCount.get()).isEqualTo(3);
+    }
+
+    @Test
+    void newQueryPreemptsEndlessOneAndCancelsIt() {
+        try (QueryScheduler scheduler = new QueryScheduler(1)) {
+            QueryTask endless = scheduler.createTask(false);
+            CompletableFuture<Void> result = CompletableFuture.runAsync(
+                    () -> endless.runParallel(Integer.MAX_VALUE, () -> _ -> LockSupport.parkNanos(100_000)),
+                    endless::start);
+            scheduler
+                    .createTask(true)
+                    .start(() -> endless.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "cancelled")));
+            assertThatThrownBy(result::join).hasRootCauseMessage("cancelled");
+        }
+    }
+
+    @Test
+    void waitingTaskGivesUpItsSlot() {
+        try (QueryScheduler scheduler = new QueryScheduler(1)) {
+            AtomicBoolean isReady = new AtomicBoolean();
+            QueryTask waiting = scheduler.createTask(false);
+            CompletableFuture<Void> result =
+                    CompletableFuture.runAsync(() -> waiting.waitUntil(isReady::get), waiting::start);
+            scheduler.createTask(false).start(() -> {
+                isReady.set(true);
+                waiting.signalWaiters();
+            });
+            assertThat(result).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void failureWakesTheOtherWorkersOfTheLoop() {
+        try (QueryScheduler scheduler = new QueryScheduler(2)) {
+            QueryTask task = scheduler.createTask(false);
+            CompletableFuture<Void> result = CompletableFuture.runAsync(
+                    () -> task.runParallel(1002, () -> itemIndex -> {
+                        LockSupport.parkNanos(50_000);
+                        if (itemIndex == 1000) {
+                            task.waitUntil(() -> false);
+                        } else if (itemIndex == 1001) {
+                            throw new IllegalStateException("item failed");
+                        }
+                    }),
+                    task::start);
+            assertThatThrownBy(result::join).hasRootCauseMessage("item failed");
+        }
+    }
+}
