@@ -52,6 +52,7 @@ public final class SourceNode implements IngestService, ServingStores {
 
     private Catalog catalog;
     private boolean closed;
+    private @Nullable Exception replayFailure;
 
     public SourceNode(
             SourceHostOptions options,
@@ -163,6 +164,15 @@ public final class SourceNode implements IngestService, ServingStores {
     public @Nullable RaftGroup findGroup(int sourceId) {
         SourceReplica replica = replicas.get(sourceId);
         return replica == null ? null : replica.getGroup();
+    }
+
+    /** Returns the latest failure of a replay or a restore that was not an I/O error. */
+    public @Nullable Exception getReplayFailure() {
+        return replayFailure;
+    }
+
+    void setReplayFailure(Exception failure) {
+        replayFailure = failure;
     }
 
     void publishStore(int sourceId, @Nullable SourceStore store) {

@@ -18,6 +18,7 @@ import io.livemirror.log.raft.ReplicatedLog;
 import io.livemirror.log.raft.TargetMembership;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.storage.SourceStore;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -163,6 +164,9 @@ final class SourceReplica {
                 "replay on node %d failed and will restore a checkpoint: %s".formatted(node.getNodeId(), failure);
         if (!message.equals(replayError)) {
             LOGGER.warn("Cannot replay sourceId={}", definition.id(), failure);
+        }
+        if (!(failure instanceof IOException)) {
+            node.setReplayFailure(failure);
         }
         replayError = message;
         nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;

@@ -16,7 +16,6 @@ final class Leadership {
     private final long firstIndex;
     private long lastSequence;
     private long previousTickCommitIndex;
-    private long commitProgressNanos;
 
     /** Starts the term with a membership entry, whose commit also commits all earlier entries. */
     Leadership(RaftGroup group, ReplicatedLog node, GroupLog log, List<Integer> voterIds) {
@@ -25,7 +24,6 @@ final class Leadership {
         this.log = log;
         controller = new MembershipController(group, node, followers);
         firstIndex = log.getLastIndex() + 1;
-        commitProgressNanos = node.getNowNanos();
         refreshFollowers();
         appendMembership(voterIds);
     }
@@ -146,9 +144,6 @@ final class Leadership {
             follower.currentTickCount = current ? Math.min(follower.currentTickCount + 1, Short.MAX_VALUE) : 0;
             reachableVoterCount += isVoter(follower) && silenceNanos < timeoutNanos * 5 / 4 ? 1 : 0;
         }
-        if (commitIndex > previousTickCommitIndex || commitIndex == log.getLastIndex()) {
-            commitProgressNanos = nowNanos;
-        }
         previousTickCommitIndex = commitIndex;
         if (commitIndex >= log.getMembershipIndex()) {
             List<Integer> voterIds = controller.chooseNextVoters();
@@ -157,9 +152,8 @@ final class Leadership {
             }
         }
         controller.considerTransfer();
-        boolean stuck =
-                node.isDiskStalled() && nowNanos - commitProgressNanos > 2 * timeoutNanos && !followers.isEmpty();
-        return reachableVoterCount >= computeMajority() && !stuck;
+
+        return reachableVoterCount >= computeMajority();
     }
 
     private long computeQuorumIndex(List<Integer> voterIds) {

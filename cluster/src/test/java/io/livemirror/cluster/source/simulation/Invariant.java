@@ -16,6 +16,8 @@ enum Invariant {
     VALID_DATA_IS_ACCEPTED,
     /** A snapshot holds exactly the transactions at or below its timestamp, on every replica and while it is pinned. */
     SNAPSHOT_IS_EXACT_PREFIX,
+    /** Whatever is saved can be replayed, and every committed checkpoint that still exists can be restored. */
+    REPLAY_NEVER_FAILS,
     /** No change finds an unexpected or a missing key, as a repeated one would. */
     NOTHING_IS_APPLIED_TWICE,
     /** The reported lag is at least the age of the oldest saved transaction that the snapshot excludes. */

@@ -85,6 +85,10 @@ final class SimulatedNode implements Clock {
     }
 
     void onCycleEnded() {
+        Exception failure = process.sourceNode.getReplayFailure();
+        if (failure != null) {
+            throw new AssertionError(Invariant.REPLAY_NEVER_FAILS + ": " + failure, failure);
+        }
         cluster.logChecker.checkNode(this);
     }
 
