@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Parses the date, time and timestamp spellings that PostgreSQL accepts with {@code DateStyle = 'ISO, MDY'}. */
 final class DateTimeParser {
     private static final Pattern TOKEN = Pattern.compile("""
-            [\\s,]*+(?:
+            [\\s,()\\[\\]]*+(?:
               t?(?<time>(?<hour>\\d++):(?<minute>\\d++)(?::(?<second>\\d++))?(?<fraction>\\.\\d*+)?)
             | (?<date>(?:\\d++|[a-z]{3,9}+)(?<separator>[-/.])(?:\\d++|[a-z]{3,9}+)\\k<separator>\\d++|\\d++-[a-z]{3,9}+)
             | (?<compact>t)?(?<number>\\d++)(?<numberFraction>\\.\\d++)?
             | (?<sign>[+-])\\s*+(?<offset>\\d++)(?::(?<offsetMinute>\\d++)(?::(?<offsetSecond>\\d++))?)?
             | (?<zone>[a-z_]++/[a-z0-9_/+-]++|(?:utc|gmt)[+-][\\d:]++)
             | (?<word>[a-z]++)\\.?
-            )[\\s,]*+""", Pattern.COMMENTS);
+            )[\\s,()\\[\\]]*+""", Pattern.COMMENTS);
     private static final int MAX_TEXT_LENGTH = 128;
     private static final long UNSET = -1;
 
@@ -132,9 +132,7 @@ final class DateTimeParser {
     }
 
     private void readOffset(Matcher token) {
-        if (timeMicros == UNSET && dateNumbers.size() + Integer.signum(namedMonth) < 3) {
-            throw createInvalidSyntax();
-        }
+
         long hour = parseField(token.group("offset"));
         long minute = parseField(token.group("offsetMinute"));
         long second = parseField(token.group("offsetSecond"));
@@ -146,6 +144,9 @@ final class DateTimeParser {
             throw new LivemirrorException(
                     SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
                     "time zone displacement out of range: \"" + text + "\"");
+        }
+        if (timeMicros == UNSET && dateNumbers.size() + Integer.signum(namedMonth) < 3) {
+            throw createInvalidSyntax();
         }
         long seconds = hour * 3600 + minute * 60 + second;
         setZone(TimeZones.createOffset(token.group("sign").equals("-") ? -seconds : seconds));
@@ -215,7 +216,11 @@ final class DateTimeParser {
 
     private long resolveDate() {
         if (dateNumbers.size() + Integer.signum(namedMonth) != 3) {
-            throw createInvalidSyntax();
+            // PostgreSQL checks the range of a leading month before it notices the missing fields.
+            boolean hasInvalidMonth = namedMonth == 0
+                    && dateNumbers.size() == 1
+                    && dateNumbers.getFirst().matches("0?0|1[3-9]|[2-9]\\d");
+            throw hasInvalidMonth ? createFieldOverflow() : createInvalidSyntax();
         }
         boolean isYearFirst = dateNumbers.getFirst().length() > 2;
         long year = expandYear(isYearFirst ? dateNumbers.getFirst() : dateNumbers.getLast());

@@ -19,9 +19,8 @@ public final class IntervalParser {
             [\\s,@]*+(?:
               (?<sign>[+-])?\\s*+(?:
                 (?<hour>\\d++):(?<minute>\\d++)(?::(?<second>\\d++))?(?<secondFraction>\\.\\d*+)?
-              | (?<year>\\d++)-(?<month>\\d++)
-              | (?=\\.?\\d)(?<whole>\\d*+)(?<fraction>\\.\\d*+)?\\s*+(?!ago)(?<unit>[a-z]++)?
-              | (?=\\.?\\d)(?<bareWhole>\\d++))
+              | (?<year>\\d++)-(?<month>\\d++)(?!-)
+              | (?=\\.?\\d)(?<whole>\\d*+)(?<fraction>\\.\\d*+)?(?!-)\\s*+(?<unit>[a-z]++)?)
             | (?<ago>ago)$
             )[\\s,]*+""", Pattern.COMMENTS);
     private static final Pattern ISO_FIELD = Pattern.compile("(T?)(-?)(?=\\.?\\d)(\\d*+)(\\.\\d*+)?([YMWDHS])");
@@ -125,7 +124,7 @@ public final class IntervalParser {
                 impliedUnit = TimeUnit.MONTH;
             } else {
                 TimeUnit unit = token.group("unit") == null ? impliedUnit : TimeUnit.findByName(token.group("unit"));
-                if (unit == null || unit == TimeUnit.QUARTER || token.group("whole") == null) {
+                if (unit == null || unit == TimeUnit.QUARTER) {
                     throw createInvalidSyntax();
                 }
                 addQuantity(sign, token.group("whole"), token.group("fraction"), unit);

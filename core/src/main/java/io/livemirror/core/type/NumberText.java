@@ -62,6 +62,13 @@ public final class NumberText {
         if (value == NOT_SHORT) {
             BigInteger integer = findInteger(TextFormat.trimWhitespace(text));
             if (integer == null) {
+                // PostgreSQL reports leading digits that overflow before it reaches the invalid character.
+                Matcher prefix = INTEGER.matcher(text);
+                if (prefix.lookingAt()
+                        && prefix.group(2) != null
+                        && !ValueValidator.isValidLong(type, parseShortDecimal(prefix.group(), 0))) {
+                    throw createOutOfRange(type, text);
+                }
                 throw TextFormat.createInvalidSyntax(type.kind(), text);
             }
             fitsLong = integer.bitLength() < Long.SIZE;
@@ -71,11 +78,15 @@ public final class NumberText {
             value &= 0xFFFF_FFFFL;
         }
         if (!fitsLong || !ValueValidator.isValidLong(type, value)) {
-            throw new LivemirrorException(
-                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "value \"" + text + "\" is out of range for type " + type.formatName());
+            throw createOutOfRange(type, text);
         }
         return value;
+    }
+
+    private static LivemirrorException createOutOfRange(DataType type, String text) {
+        return new LivemirrorException(
+                SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                "value \"" + text + "\" is out of range for type " + type.formatName());
     }
 
     /** Returns the value of a decimal, hexadecimal, octal or binary integer, or null for other text. */

@@ -11,13 +11,14 @@ import java.util.regex.Pattern;
 /** Runs generated queries on PostgreSQL and Livemirror, and classifies each pair of answers. */
 final class QueryComparer {
     private static final String UNSUPPORTED_STATE = "0A000";
+    private static final String INVALID_DATE_STATE = "22007";
     private static final Pattern TRANSCENDENTAL_CALL = Pattern.compile(
             "SELECT (id, )?(exp|ln|log|cbrt|a?sin|a?cos|a?tan|tanh|atan2|power)\\(.*|.* \\^ .*", Pattern.DOTALL);
 
     enum Verdict {
         SAME_ROWS,
         SAME_ERROR,
-        /** Both servers raised a data exception, from different rows or operations. */
+        /** Both servers raised a data exception, from different rows or operations, or for one malformed date. */
         OTHER_DATA_EXCEPTION,
         /** Livemirror raised 0A000. */
         UNSUPPORTED,
@@ -78,7 +79,10 @@ final class QueryComparer {
         if (Objects.equals(expected.sqlState(), actual.sqlState())) {
             return Verdict.SAME_ERROR;
         }
-        return !query.hasOneErrorSite() && isDataException(expected) && isDataException(actual)
+        // A malformed date often breaks several rules, and the two parsers check them in different orders.
+        boolean isMalformedDate =
+                INVALID_DATE_STATE.equals(expected.sqlState()) || INVALID_DATE_STATE.equals(actual.sqlState());
+        return (isMalformedDate || !query.hasOneErrorSite()) && isDataException(expected) && isDataException(actual)
                 ? Verdict.OTHER_DATA_EXCEPTION
                 : Verdict.WRONG;
     }

@@ -112,6 +112,12 @@ final class DictionaryEvaluator implements Evaluator {
         int[] lengths = Arrays.copyOf(entries.lengths(), count);
         starts[dictionarySize] = 0;
         lengths[dictionarySize] = 0;
+        if (!column.type().kind().isString()
+                && column.type().kind() != TypeKind.BYTEA
+                && column.type().kind() != TypeKind.ARRAY) {
+            // No value of these types is empty; storage adds such an entry for null rows to refer to.
+            IntStream.range(0, count).filter(index -> lengths[index] == 0).forEach(index -> nulls[index] = true);
+        }
         ColumnVector results = evaluator.evaluate(
                 new Batch(new ColumnVector[] {new BytesVector(entries.data(), starts, lengths, nulls)}, count));
         if (results instanceof BytesVector bytes && resultType.kind() != TypeKind.NUMERIC) {

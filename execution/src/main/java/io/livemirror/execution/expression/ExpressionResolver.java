@@ -23,6 +23,7 @@ import io.livemirror.execution.expression.Expression.When;
 import io.livemirror.execution.function.FunctionRegistry;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -252,17 +253,35 @@ public final class ExpressionResolver {
 
     public static Expression resolveSubscript(Expression array, Expression index) {
         if (array.type().kind() == TypeKind.JSONB) {
+            if (!Coercions.canCoerceImplicitly(index.type(), DataType.INTEGER)
+                    && !Coercions.canCoerceImplicitly(index.type(), DataType.TEXT)) {
+                throw new LivemirrorException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "a jsonb subscript must be integer or text, not "
+                                + index.type().formatName());
+            }
             return resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT));
         }
+        List<Expression> arguments = coerceSubscripts(array, index);
+        return new Call("array_element", arguments, array.type().getElementType());
+    }
+
+    public static Expression resolveSlice(Expression array, Expression lower, Expression upper) {
+        return new Call("array_slice", coerceSubscripts(array, lower, upper), array.type());
+    }
+
+    /** Returns the array followed by its subscripts as integers. */
+    private static List<Expression> coerceSubscripts(Expression array, Expression... subscripts) {
         if (array.type().kind() != TypeKind.ARRAY) {
             throw new LivemirrorException(
                     SqlState.DATATYPE_MISMATCH,
                     "cannot subscript type " + array.type().formatName() + " because it does not support subscripting");
         }
-        return new Call(
-                "array_element",
-                List.of(array, Coercions.coerceForAssignment(index, DataType.INTEGER)),
-                array.type().getElementType());
+        return Stream.concat(
+                        Stream.of(array),
+                        Arrays.stream(subscripts)
+                                .map(subscript -> Coercions.coerceForAssignment(subscript, DataType.INTEGER)))
+                .toList();
     }
 
     private static List<Expression> coerceAll(List<Expression> expressions, DataType type) {

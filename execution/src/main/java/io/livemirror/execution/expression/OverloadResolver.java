@@ -95,7 +95,8 @@ public final class OverloadResolver {
                 isCompatible |= polymorphic.isCompatible();
                 if (!isUnknown(argument)) {
                     boolean isArray = argument.kind() == TypeKind.ARRAY;
-                    if (isArray != polymorphic.isArray() && polymorphic != Polymorphic.ANYELEMENT) {
+                    if (polymorphic.isRange()
+                            || (isArray != polymorphic.isArray() && polymorphic != Polymorphic.ANYELEMENT)) {
                         return null;
                     }
                     elementTypes.add(polymorphic.isArray() ? argument.getElementType() : argument);

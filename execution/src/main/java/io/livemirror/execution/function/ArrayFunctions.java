@@ -64,7 +64,11 @@ final class ArrayFunctions {
                     .mapToObj(index -> new @Nullable Object[] {elements.get(index), index + 1L})
                     .iterator();
         });
-        registry.addUnsupported("unnest(anyarray, anyarray...)", "generate_subscripts(anyarray, int4, bool)");
+        for (String range : List.of("anyrange", "anymultirange")) {
+            registry.addUnsupported("@>(" + range + ", anyelement)", "<@(anyelement, " + range + ")");
+        }
+        registry.addUnsupported(
+                "unnest(anymultirange)", "unnest(anyarray, anyarray...)", "generate_subscripts(anyarray, int4, bool)");
     }
 
     private static void registerDimensions(FunctionRegistry registry) {

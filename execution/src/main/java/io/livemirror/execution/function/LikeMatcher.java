@@ -63,7 +63,13 @@ final class LikeMatcher {
                 registry.addKernel("%s(%s, text) bool".formatted(operator, type), LikeMatcher::createKernel);
             }
         }
-        registry.addUnsupported("~~(bytea, bytea)", "!~~(bytea, bytea)");
+        registry.addUnsupported(
+                "~~(bytea, bytea)",
+                "!~~(bytea, bytea)",
+                "~<~(text, text)",
+                "~<=~(text, text)",
+                "~>=~(text, text)",
+                "~>~(text, text)");
         registry.addFunction("like_escape(text, text) text", row -> replaceEscape(row.getString(0), row.getString(1)));
     }
 

@@ -16,10 +16,17 @@ public sealed interface ParameterType {
         ANYNONARRAY,
         ANYARRAY,
         ANYCOMPATIBLE,
-        ANYCOMPATIBLEARRAY;
+        ANYCOMPATIBLEARRAY,
+        /** No supported type is a range, but overloads that take one make a call with an untyped literal ambiguous. */
+        ANYRANGE,
+        ANYMULTIRANGE;
 
         public boolean isArray() {
             return this == ANYARRAY || this == ANYCOMPATIBLEARRAY;
+        }
+
+        public boolean isRange() {
+            return this == ANYRANGE || this == ANYMULTIRANGE;
         }
 
         public boolean isCompatible() {

@@ -116,7 +116,7 @@ final class TextFunctions {
                 "right(text, int4) text",
                 row -> sliceText(
                         row.getString(0),
-                        (row.getLong(1) < 0 ? 0 : countCodePoints(row.getString(0))) - row.getLong(1),
+                        row.getInt(1) < 0 ? -row.getInt(1) : countCodePoints(row.getString(0)) - row.getInt(1),
                         Long.MAX_VALUE));
         registry.addFunction(
                 "overlay(text, text, int4) text", row -> overlayText(row, countCodePoints(row.getString(1))));
