@@ -14,6 +14,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
@@ -36,6 +37,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * the batches of each broadcast, and one batch per runtime filter.
  */
 final class FragmentCodec {
+    static final String REQUEST_PURPOSE = "sending the broadcast inputs of a join";
+
     private static final byte FORMAT_VERSION = 1;
     private static final int MAX_REQUEST_BYTES = 256 << 20;
     private static final int MAX_NESTING_DEPTH = 100_000;
@@ -70,7 +73,7 @@ final class FragmentCodec {
 
     record BroadcastHeader(int cteId, int batchCount) {}
 
-    static ByteBuffer encodeRequest(Fragment fragment, QueryRuntime runtime) {
+    static ByteBuffer encodeRequest(Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
         List<BroadcastHeader> broadcasts = new ArrayList<>();
         List<byte[]> parts = new ArrayList<>();
         long broadcastBytes = fragment.broadcasts().values().stream()
@@ -82,6 +85,7 @@ final class FragmentCodec {
                     "the broadcast inputs of a join have %d bytes, and the limit is %d"
                             .formatted(broadcastBytes, MAX_REQUEST_BYTES));
         }
+        memory.resize(Math.max(0, 2 * broadcastBytes - RowBuffer.UNRESERVED_BYTES), REQUEST_PURPOSE);
         fragment.broadcasts().forEach((cteId, rows) -> {
             broadcasts.add(new BroadcastHeader(cteId, rows.getBatchCount()));
             for (int batchIndex = 0; batchIndex < rows.getBatchCount(); batchIndex++) {

@@ -6,6 +6,8 @@ import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.NodeContext;
 import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
@@ -35,8 +37,16 @@ final class FragmentWorker {
         boolean hasFreshnessLimit = message.get() != 0;
         int requestLength = message.getInt();
         FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
-        WorkerFragment fragment =
-                new WorkerFragment(key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength);
+        MemoryReservation requestMemory = node.memory().createReservation();
+        try {
+            requestMemory.resize(
+                    Math.max(0, requestLength - RowBuffer.UNRESERVED_BYTES), FragmentCodec.REQUEST_PURPOSE);
+        } catch (LivemirrorException e) {
+            FragmentFailure.fromThrowable(e).sendTo(node.transport(), gatewayNodeId, fragmentId);
+            return;
+        }
+        WorkerFragment fragment = new WorkerFragment(
+                key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength, requestMemory);
         fragments.put(key, fragment);
         fragment.addChunk(0, message);
     }
@@ -81,11 +91,18 @@ final class FragmentWorker {
         private final FragmentAssignment assignment;
         private final QueryTask task;
         private final ResultSender sender;
+        private final MemoryReservation requestMemory;
         private final AtomicInteger idleTickCount = new AtomicInteger();
         private @Nullable ByteBuffer incompleteRequest;
         private boolean hasProgressSincePoll;
 
-        WorkerFragment(FragmentKey key, FragmentAssignment assignment, boolean hasFreshnessLimit, int requestLength) {
+        WorkerFragment(
+                FragmentKey key,
+                FragmentAssignment assignment,
+                boolean hasFreshnessLimit,
+                int requestLength,
+                MemoryReservation requestMemory) {
+            this.requestMemory = requestMemory;
             this.key = key;
             this.assignment = assignment;
             task = node.scheduler().createTask(hasFreshnessLimit);
@@ -109,6 +126,7 @@ final class FragmentWorker {
                 PinRegistry.PinnedSources pins = node.pins().pinSources(key.gatewayNodeId, assignment);
                 task.start(() -> runFragment(request.flip(), pins));
             } catch (FragmentFailure failure) {
+                requestMemory.close();
                 reportFailure(failure);
             }
         }
@@ -122,7 +140,10 @@ final class FragmentWorker {
         }
 
         synchronized void cancel(String reason) {
-            incompleteRequest = null;
+            if (incompleteRequest != null) {
+                incompleteRequest = null;
+                requestMemory.close();
+            }
             fragments.remove(key);
             task.cancel(new LivemirrorException(
                     SqlState.ADMIN_SHUTDOWN, "node %d stopped a fragment because %s".formatted(node.getId(), reason)));
@@ -134,7 +155,8 @@ final class FragmentWorker {
         }
 
         private void runFragment(ByteBuffer request, PinRegistry.PinnedSources pins) {
-            try (pins) {
+            try (pins;
+                    requestMemory) {
                 FragmentCodec.Header header = codec.decodeHeader(request);
                 QueryRuntime runtime = node.createRuntime(
                         task,

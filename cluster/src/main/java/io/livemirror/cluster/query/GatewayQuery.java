@@ -170,14 +170,14 @@ final class GatewayQuery {
         if (batch.rowCount() == 0) {
             return;
         }
+        if (!result.hasSpace()) {
+            // From here the client sets the pace, and an idle cursor must not keep other queries out.
+            releasePermit();
+        }
+        task.waitForConsumer(result::hasSpace);
         BatchBuilder copy = new BatchBuilder(types, batch.rowCount());
         copy.appendAll(batch);
         result.addBatch(copy.build(), copy.getRetainedBytes());
-        if (result.isFull()) {
-            // From here the client sets the pace, and an idle cursor must not keep other queries out.
-            releasePermit();
-            result.waitForSpace();
-        }
     }
 
     private static boolean isSnapshotTimestampCall(Expression expression) {

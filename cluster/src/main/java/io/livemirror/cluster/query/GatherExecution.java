@@ -8,6 +8,7 @@ import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.PlanCounters;
 import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -52,6 +53,8 @@ final class GatherExecution {
     private final Map<Integer, Long> deliveredRowCounts = new HashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final Deque<LocalPart> localParts = new ArrayDeque<>();
+    // The request cannot spill, so it counts against the node's memory and not against the query's limit.
+    private final MemoryReservation requestMemory;
     private @Nullable ByteBuffer encodedRequest;
 
     /** What a {@link GatherExecution} takes from its query. */
@@ -69,9 +72,15 @@ final class GatherExecution {
         final RemoteFragment remote;
         final List<SourceDefinition> sources;
         final RowBuffer heldRows;
+        final MemoryReservation windowMemory;
         boolean canRestart = true;
 
-        Attempt(RemoteFragment remote, List<SourceDefinition> sources, RowBuffer heldRows) {
+        Attempt(
+                RemoteFragment remote,
+                List<SourceDefinition> sources,
+                RowBuffer heldRows,
+                MemoryReservation windowMemory) {
+            this.windowMemory = windowMemory;
             this.remote = remote;
             this.sources = sources;
             this.heldRows = heldRows;
@@ -89,6 +98,7 @@ final class GatherExecution {
         this.fragment = fragment;
         this.context = context;
         sinks = new SinkPool(sinkFactory);
+        requestMemory = node.memory().createReservation();
     }
 
     void produceRows() {
@@ -103,7 +113,7 @@ final class GatherExecution {
                             .formatted(sources.size()));
         }
         LocalPart firstLocalPart = null;
-        try {
+        try (requestMemory) {
             if (sources.isEmpty()) {
                 startLocalPart(sources);
             }
@@ -154,12 +164,16 @@ final class GatherExecution {
 
     private void startRemotePart(int nodeId, List<SourceDefinition> sources) {
         if (encodedRequest == null) {
-            encodedRequest = FragmentCodec.encodeRequest(fragment, runtime);
+            encodedRequest = FragmentCodec.encodeRequest(fragment, runtime, requestMemory);
         }
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
         RemoteFragment remote = remoteFragments.startFragment(
                 nodeId, createAssignment(sources), encodedRequest, runtime.task(), timeoutTicks);
-        attempts.add(new Attempt(remote, sources, new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context)));
+        attempts.add(new Attempt(
+                remote,
+                sources,
+                new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
+                context.createReservation()));
     }
 
     private FragmentAssignment createAssignment(List<SourceDefinition> sources) {
@@ -199,7 +213,7 @@ final class GatherExecution {
     }
 
     private void consumeProgress(Attempt attempt) {
-        RemoteFragment.Progress progress = attempt.remote.takeProgress();
+        RemoteFragment.Progress progress = attempt.remote.takeProgress(attempt.windowMemory);
         List<Batch> streamedBatches = new ArrayList<>();
         for (ByteBuffer entries : progress.results()) {
             while (entries.hasRemaining()) {
@@ -214,6 +228,7 @@ final class GatherExecution {
         FragmentFailure failure = progress.failure();
         if (failure != null || progress.isComplete()) {
             attempts.remove(attempt);
+            attempt.windowMemory.close();
             remoteFragments.closeFragment(attempt.remote);
         }
         if (failure != null) {

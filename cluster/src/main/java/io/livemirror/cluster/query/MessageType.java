@@ -23,7 +23,7 @@ enum MessageType {
     RESULT,
     /** To the gateway: a {@link FragmentFailure}. */
     FAILURE,
-    /** To a worker: how many bytes of results the gateway has consumed. */
+    /** To a worker: how many bytes of results it may have sent in all. */
     CREDIT,
     /** To a worker: a credit that also renews the fragment's lease and must be answered. */
     POLL,

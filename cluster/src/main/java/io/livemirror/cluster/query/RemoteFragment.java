@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
@@ -24,7 +25,7 @@ final class RemoteFragment {
     private boolean isComplete;
     private @Nullable FragmentFailure failure;
     private long consumedBytes;
-    private long creditedBytes;
+    private long allowedBytes = ResultSender.MIN_WINDOW_BYTES;
 
     /** The entries of the messages that arrived since the last call, and what followed them. */
     record Progress(
@@ -61,14 +62,20 @@ final class RemoteFragment {
         return !results.isEmpty() || isComplete || failure != null;
     }
 
-    /** Takes the queued results, and lets the worker send as many bytes again. */
-    synchronized Progress takeProgress() {
+    /** Takes the queued results and lets the worker send more: a larger window if {@code windowMemory} can hold it. */
+    synchronized Progress takeProgress(MemoryReservation windowMemory) {
         Progress progress = new Progress(results, isComplete, failure);
         results = new ArrayList<>();
         progress.results.forEach(result -> consumedBytes += result.remaining());
-        if (isRunning() && consumedBytes - creditedBytes >= ResultSender.WINDOW_BYTES / 4) {
-            creditedBytes = consumedBytes;
-            MessageType.CREDIT.sendValues(transport, nodeId, id, consumedBytes);
+        if (isRunning() && !progress.results.isEmpty()) {
+            // A suspended query holds one window that it has decoded and one that is queued.
+            int windowBytes = windowMemory.tryResize(2L * ResultSender.MAX_WINDOW_BYTES)
+                    ? ResultSender.MAX_WINDOW_BYTES
+                    : ResultSender.MIN_WINDOW_BYTES;
+            if (allowedBytes - consumedBytes <= windowBytes / 4 * 3L) {
+                allowedBytes = consumedBytes + windowBytes;
+                MessageType.CREDIT.sendValues(transport, nodeId, id, allowedBytes);
+            }
         }
         return progress;
     }
@@ -127,7 +134,7 @@ final class RemoteFragment {
             onFailure(FragmentFailure.createUnavailable(
                     nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
         } else if (isRunning() && tick - startTick > 1) {
-            MessageType.POLL.sendValues(transport, nodeId, id, consumedBytes);
+            MessageType.POLL.sendValues(transport, nodeId, id, allowedBytes);
         }
     }
 

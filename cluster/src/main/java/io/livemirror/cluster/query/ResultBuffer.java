@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounded queue between a query's threads and the session that reads its rows. */
 final class ResultBuffer implements QueryResult {
-    private static final long CAPACITY_BYTES = 1 << 20;
+    private static final long CAPACITY_BYTES = 256 << 10;
     /** Counted for each batch, so that many tiny ones fill the queue too. */
     private static final long BATCH_OVERHEAD_BYTES = 512;
 
@@ -38,7 +38,7 @@ final class ResultBuffer implements QueryResult {
         snapshotTimestamp = OptionalLong.of(timestampMicros);
     }
 
-    /** Adds a batch that the buffer then owns. It does not block. */
+    /** Adds a batch that the buffer then owns. The caller first waits until it {@link #hasSpace}. */
     synchronized void addBatch(Batch batch, long byteCount) {
         if (failure == null) {
             entries.add(new Entry(batch, byteCount + BATCH_OVERHEAD_BYTES));
@@ -48,13 +48,8 @@ final class ResultBuffer implements QueryResult {
         }
     }
 
-    boolean isFull() {
-        return queuedBytes > CAPACITY_BYTES;
-    }
-
-    /** Blocks a query thread until the reader has taken half of the queue. */
-    void waitForSpace() {
-        task.waitUntil(() -> queuedBytes <= CAPACITY_BYTES / 2);
+    boolean hasSpace() {
+        return queuedBytes <= CAPACITY_BYTES;
     }
 
     synchronized boolean hasOutput() {
@@ -82,7 +77,7 @@ final class ResultBuffer implements QueryResult {
         }
         long previousBytes = queuedBytes;
         queuedBytes = previousBytes - entry.byteCount;
-        if (previousBytes > CAPACITY_BYTES / 2 && queuedBytes <= CAPACITY_BYTES / 2) {
+        if (previousBytes > CAPACITY_BYTES && hasSpace()) {
             task.signalWaiters();
         }
         return entry.batch;

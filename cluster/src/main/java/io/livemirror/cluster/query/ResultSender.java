@@ -16,7 +16,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends a fragment's batches to its gateway, several per message, within a window of unconsumed bytes. Thread-safe. */
 final class ResultSender {
-    static final int WINDOW_BYTES = 4 << 20;
+    /** The window that needs no credit, and that a gateway without free memory keeps. */
+    static final int MIN_WINDOW_BYTES = 256 << 10;
+
+    static final int MAX_WINDOW_BYTES = 4 << 20;
 
     private static final int MESSAGE_BYTES = 128 << 10;
     private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
@@ -26,7 +29,7 @@ final class ResultSender {
     private final long fragmentId;
     private final QueryTask task;
     private final List<ByteBuffer> entries = new ArrayList<>();
-    private final AtomicLong consumedBytes = new AtomicLong();
+    private final AtomicLong allowedBytes = new AtomicLong(MIN_WINDOW_BYTES);
     private final AtomicLong producedBytes = new AtomicLong();
     private int bufferedBytes;
     private int nextSequence;
@@ -41,7 +44,7 @@ final class ResultSender {
     /** Adds a batch, and blocks while the window is full. */
     void sendBatch(int tag, Batch batch) {
         byte[] entry = BatchCodec.encodeBatch(batch, ENTRY_HEADER_BYTES);
-        if (entry.length > WINDOW_BYTES && batch.rowCount() > 1) {
+        if (entry.length > MIN_WINDOW_BYTES && batch.rowCount() > 1) {
             int half = batch.rowCount() / 2;
             sendBatch(tag, batch.select(Vectors.createRange(0, half), half));
             sendBatch(tag, batch.select(Vectors.createRange(half, batch.rowCount() - half), batch.rowCount() - half));
@@ -53,8 +56,8 @@ final class ResultSender {
                     "a row of %d bytes exceeds the limit of %d between nodes"
                             .formatted(entry.length, Transport.MAX_MESSAGE_BYTES / 2));
         }
+        task.waitForConsumer(() -> producedBytes.get() < allowedBytes.get());
         addEntry(tag, entry);
-        task.waitUntil(() -> producedBytes.get() - consumedBytes.get() < WINDOW_BYTES);
     }
 
     synchronized void sendLastMessage(List<Map<String, Long>> counters) {
@@ -69,8 +72,8 @@ final class ResultSender {
         sendMessage(true);
     }
 
-    void recordCredit(long totalConsumedBytes) {
-        if (consumedBytes.getAndAccumulate(totalConsumedBytes, Math::max) < totalConsumedBytes) {
+    void recordCredit(long totalAllowedBytes) {
+        if (allowedBytes.getAndAccumulate(totalAllowedBytes, Math::max) < totalAllowedBytes) {
             task.signalWaiters();
         }
     }
@@ -87,9 +90,8 @@ final class ResultSender {
 
     private synchronized void addEntry(int tag, byte[] entry) {
         entries.add(ByteBuffer.wrap(entry).putInt(0, tag).putInt(Integer.BYTES, entry.length - ENTRY_HEADER_BYTES));
-        producedBytes.addAndGet(entry.length);
         bufferedBytes += entry.length;
-        if (bufferedBytes >= MESSAGE_BYTES) {
+        if (producedBytes.addAndGet(entry.length) >= allowedBytes.get() || bufferedBytes >= MESSAGE_BYTES) {
             sendMessage(false);
         }
     }

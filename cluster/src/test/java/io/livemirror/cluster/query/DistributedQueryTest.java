@@ -93,7 +93,7 @@ final class DistributedQueryTest extends QueryTestBase {
     @Test
     void slowReaderBoundsTheBytesSentAndCancellationFreesThePins() throws InterruptedException {
         QueryResult result = startSuspendedScan();
-        assertThat(countResultBytes(2)).isBetween(ResultSender.WINDOW_BYTES / 2L, 3L * ResultSender.WINDOW_BYTES);
+        assertThat(countResultBytes(2)).isLessThan(3L * ResultSender.MAX_WINDOW_BYTES);
         result.close();
         waitUntil(() -> cluster.services.values().stream()
                 .allMatch(service -> service.listPins().isEmpty()));
@@ -150,8 +150,8 @@ final class DistributedQueryTest extends QueryTestBase {
         QueryResult result = startQuery(ALL_ROWS);
         waitUntil(() -> cluster.services.values().stream()
                 .allMatch(service -> service.listPins().size() == 2));
-        waitUntil(() -> countResultBytes(2) >= ResultSender.WINDOW_BYTES / 2
-                && countResultBytes(3) >= ResultSender.WINDOW_BYTES / 2);
+        waitUntil(() -> countResultBytes(2) >= ResultSender.MIN_WINDOW_BYTES
+                && countResultBytes(3) >= ResultSender.MIN_WINDOW_BYTES);
         return result;
     }
 

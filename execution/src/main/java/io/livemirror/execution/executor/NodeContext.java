@@ -86,8 +86,9 @@ public final class NodeContext implements OperatorContext, AutoCloseable {
     private record PipelineWorker(MorselSource.Reader reader, BatchSink sink) implements LoopWorker {
         @Override
         public void processItem(int morselIndex) {
+            sink.startMorsel(morselIndex);
             reader.readMorsel(morselIndex, sink);
-            sink.finishMorsel(morselIndex);
+            sink.finishMorsel();
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.livemirror.execution.executor;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.scheduler.QueryTask;
@@ -10,18 +11,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the batches of a parallel scan pipeline to one consumer in morsel order, and drops a prefix of the rows. The
- * thread that completes the next morsel delivers it, and the completed ones after it.
+ * thread of the first incomplete morsel delivers its batches directly. The others hold theirs, up to a shared bound, so
+ * a selective scan runs in parallel and an unselective one at the consumer's pace.
  */
 public final class OrderedOutput {
+    private static final long MAX_HELD_BYTES = 512 << 10;
+
     private final List<DataType> types;
     private final QueryTask task;
     private final Consumer<Batch> consumer;
     private final Map<Integer, List<Batch>> completedMorsels = new HashMap<>();
+    private final AtomicLong heldBytes = new AtomicLong();
     private volatile int nextMorselIndex;
     private long remainingSkipCount;
 
@@ -34,45 +40,61 @@ public final class OrderedOutput {
 
     public BatchSink createSink() {
         return new BatchSink() {
-            private List<Batch> batches = new ArrayList<>();
+            private int currentIndex;
+            private List<Batch> heldBatches = new ArrayList<>();
 
             @Override
-            public void accept(Batch batch) {
-                batches.add(BatchBuilder.copyBatch(types, batch));
+            public void startMorsel(int morselIndex) {
+                currentIndex = morselIndex;
             }
 
             @Override
-            public void finishMorsel(int morselIndex) {
-                List<Batch> completed = batches;
-                batches = new ArrayList<>();
-                completeMorsel(morselIndex, completed);
+            public void accept(Batch batch) {
+                task.waitForConsumer(() -> currentIndex == nextMorselIndex || heldBytes.get() < MAX_HELD_BYTES);
+                if (currentIndex == nextMorselIndex) {
+                    deliverHeldBatches(heldBatches);
+                    deliverBatch(batch);
+                } else {
+                    Batch copy = BatchBuilder.copyBatch(types, batch);
+                    heldBytes.addAndGet(BatchCodec.measureBatch(copy));
+                    heldBatches.add(copy);
+                }
+            }
+
+            @Override
+            public void finishMorsel() {
+                List<Batch> batches = heldBatches;
+                heldBatches = new ArrayList<>();
+                completeMorsel(currentIndex, batches);
             }
         };
     }
 
     private void completeMorsel(int morselIndex, List<Batch> batches) {
-        boolean isNext;
         synchronized (this) {
-            isNext = morselIndex == nextMorselIndex;
-            if (!isNext) {
+            if (morselIndex != nextMorselIndex) {
                 completedMorsels.put(morselIndex, batches);
+                return;
             }
         }
-        if (isNext) {
-            for (List<Batch> next = batches; next != null; next = advanceMorsel()) {
-                next.forEach(this::deliverBatch);
-            }
-            task.signalWaiters();
-        } else if (!batches.isEmpty()) {
-            // This bounds the rows that are held while the consumer is slow.
-            task.waitUntil(() -> morselIndex - nextMorselIndex < task.getParallelism());
+        for (List<Batch> next = batches; next != null; next = advanceMorsel()) {
+            deliverHeldBatches(next);
         }
+        task.signalWaiters();
     }
 
     private synchronized @Nullable List<Batch> advanceMorsel() {
         int advancedIndex = nextMorselIndex + 1;
         nextMorselIndex = advancedIndex;
         return completedMorsels.remove(advancedIndex);
+    }
+
+    private void deliverHeldBatches(List<Batch> batches) {
+        for (Batch batch : batches) {
+            heldBytes.addAndGet(-BatchCodec.measureBatch(batch));
+            deliverBatch(batch);
+        }
+        batches.clear();
     }
 
     private void deliverBatch(Batch batch) {

@@ -8,8 +8,11 @@ public interface BatchSink {
     /** Consumes a batch. An unchecked exception ends the pipeline; a satisfied LIMIT uses that too. */
     void accept(Batch batch);
 
-    /** Called by the pipeline after each morsel. Only sinks that hold no rows back pass it on. */
-    default void finishMorsel(int morselIndex) {}
+    /** Called by the pipeline before each morsel. Only sinks that hold no rows back pass it on. */
+    default void startMorsel(int morselIndex) {}
+
+    /** Like {@link #startMorsel}, after the morsel. */
+    default void finishMorsel() {}
 
     /** Called once, after its last batch unless the pipeline failed. */
     default void finish() {}

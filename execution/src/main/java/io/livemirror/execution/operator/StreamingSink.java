@@ -20,8 +20,13 @@ public abstract class StreamingSink implements BatchSink {
     }
 
     @Override
-    public void finishMorsel(int morselIndex) {
-        output.finishMorsel(morselIndex);
+    public void startMorsel(int morselIndex) {
+        output.startMorsel(morselIndex);
+    }
+
+    @Override
+    public void finishMorsel() {
+        output.finishMorsel();
     }
 
     @Override

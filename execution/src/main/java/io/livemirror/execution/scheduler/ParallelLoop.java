@@ -62,7 +62,10 @@ final class ParallelLoop {
 
     private synchronized boolean reserveHelper() {
         int helperLimit = Math.min(scheduler.getSlotCount(), itemCount) - 1;
-        if (isClosed || requestedHelperCount >= helperLimit || nextItemIndex.get() >= itemCount) {
+        if (isClosed
+                || requestedHelperCount >= helperLimit
+                || nextItemIndex.get() >= itemCount
+                || !task.mayAddHelpers()) {
             return false;
         }
         requestedHelperCount++;

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long IDLE_THREAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** The threads that are in {@link QueryTask#waitForConsumer}. */
+    final AtomicInteger suspendedThreadCount = new AtomicInteger();
 
     private final int slotCount;
     private final long originNanos = System.nanoTime();

@@ -20,6 +20,7 @@ public final class QueryTask {
     private static final long PARALLEL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    private static final int MAX_SUSPENDED_THREADS = 64;
     private static final long[] LEVEL_END_MILLIS = {3, 50, 1_000, 10_000};
     private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 50, 200};
     private static final long[] DEFAULT_DELAY_MILLIS = {2, 60, 100, 200, 400};
@@ -31,6 +32,7 @@ public final class QueryTask {
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
     private volatile boolean isParallel;
+    private volatile boolean hasOutput;
     private volatile @Nullable LivemirrorException cancellation;
 
     QueryTask(QueryScheduler scheduler, boolean hasFreshnessLimit) {
@@ -127,6 +129,25 @@ public final class QueryTask {
         throwIfCancelled();
     }
 
+    /**
+     * Like {@link #waitUntil}, for a thread that outputs rows and may wait for as long as a client does not read. Such a
+     * thread keeps its stack and buffers, so a task that has called this gets no helpers while many of them wait.
+     */
+    public void waitForConsumer(BooleanSupplier condition) {
+        if (!hasOutput) {
+            hasOutput = true;
+        }
+        if (condition.getAsBoolean()) {
+            return;
+        }
+        scheduler.suspendedThreadCount.incrementAndGet();
+        try {
+            waitUntil(condition);
+        } finally {
+            scheduler.suspendedThreadCount.decrementAndGet();
+        }
+    }
+
     /** Makes the threads in {@link #waitUntil} check their conditions again. */
     public void signalWaiters() {
         synchronized (waitingThreads) {
@@ -147,6 +168,10 @@ public final class QueryTask {
     private @Nullable RuntimeException findStopCause() {
         ParallelLoop loop = QueryThread.getCurrent().currentLoop;
         return cancellation != null || loop == null ? cancellation : loop.findFailure();
+    }
+
+    boolean mayAddHelpers() {
+        return !hasOutput || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS;
     }
 
     void waitIgnoringCancellation(BooleanSupplier condition) {

@@ -7,7 +7,9 @@ import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.execution.aggregate.Accumulator;
 import io.livemirror.execution.aggregate.Accumulators;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +32,8 @@ final class FrameAggregator {
     /** Level 0 is the arguments. An entry of each further level is the state of {@link #FAN_OUT} entries below. */
     private final List<Level> levels = new ArrayList<>();
 
+    private final MemoryReservation reservation;
+    private final VectorBuilder results;
     private Accumulator accumulator;
 
     /** The entries of one level, and those that are waiting to be added to groups. */
@@ -68,6 +72,12 @@ final class FrameAggregator {
                 accumulator.addRows(groupIds, selected, pendingCount);
             }
             pendingCount = 0;
+            // Functions such as string_agg keep every row of every frame.
+            reservation.resize(
+                    Math.max(
+                            0,
+                            accumulator.getRetainedBytes() + results.getRetainedBytes() - RowBuffer.UNRESERVED_BYTES),
+                    "a window aggregate");
             context.yieldToScheduler();
         }
     }
@@ -75,6 +85,8 @@ final class FrameAggregator {
     FrameAggregator(AggregateCall call, Batch rows, List<DataType> types, OperatorContext context) {
         this.types = types;
         this.call = call;
+        reservation = context.createReservation();
+        results = new VectorBuilder(call.resultType());
         this.rows = rows;
         this.context = context;
         filter = call.filterColumn() == AggregateCall.NO_FILTER
@@ -88,6 +100,12 @@ final class FrameAggregator {
     }
 
     ColumnVector aggregateFrames(FrameRanges frames) {
+        try (MemoryReservation _ = reservation) {
+            return computeResults(frames);
+        }
+    }
+
+    private ColumnVector computeResults(FrameRanges frames) {
         int[] ranges = new int[FrameRanges.BOUNDARY_COUNT];
         int[] previousRanges = new int[FrameRanges.BOUNDARY_COUNT];
         int[] groupIds = new int[rows.rowCount()];
@@ -105,7 +123,7 @@ final class FrameAggregator {
         if (needsTree && !call.stateTypes().isEmpty()) {
             buildTree();
         }
-        VectorBuilder results = new VectorBuilder(call.resultType(), groupCount);
+
         int row = 0;
         for (int firstGroupId = 0; firstGroupId < groupCount; firstGroupId += Batch.TARGET_ROW_COUNT) {
             int count = Math.min(Batch.TARGET_ROW_COUNT, groupCount - firstGroupId);
