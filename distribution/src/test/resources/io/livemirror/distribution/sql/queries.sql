@@ -46,6 +46,10 @@ SELECT t._source, count(*) FROM a t WHERE t._source IN ('s0', 's2', 'other') GRO
 SELECT count(*) FROM a t WHERE t._source = 'other'
 SELECT * FROM totals JOIN c ON key = k WHERE total > 2
 SELECT to_jsonb(t), (t).x, (t.*).y, t IS NULL, t IS NOT NULL FROM c t
+SELECT a.id, to_jsonb(c), row_to_json(c), to_json(a.*), c IS NULL FROM a LEFT JOIN c ON c.k = a.x
+SELECT a.k, count(c), count(c.*), jsonb_agg(c ORDER BY a.id, c.id) FROM a LEFT JOIN c ON c.k = a.x GROUP BY 1
+SELECT row_to_json(t) FROM (SELECT 'q"' AS "a""b", ARRAY[1, 2] AS list, NULL AS missing) t
+SELECT to_jsonb(t) FROM a LEFT JOIN totals t ON key = x -- unsupported
 SELECT missing_function(1)
 SELECT 1 + 'a'::text
 
@@ -105,6 +109,7 @@ SELECT count(*), sum(x), count(DISTINCT x) FROM empty
 SELECT k, x, grouping(k, x), count(*), sum(y) FROM a GROUP BY CUBE (k, x)
 SELECT k, count(*), sum(x) FROM empty GROUP BY GROUPING SETS ((), k, ())
 SELECT k, x, count(*) FROM a GROUP BY DISTINCT ROLLUP (k, x), ROLLUP (k)
+SELECT p, q, r, s, count(*) FROM (SELECT k, k, x + 1, x + 1 FROM c) t (p, q, r, s) GROUP BY CUBE (p, q, r, s)
 SELECT k, count(DISTINCT x), count(DISTINCT y), sum(DISTINCT x), avg(y) FROM a GROUP BY k
 SELECT k, string_agg(x::text, ',' ORDER BY id DESC), array_agg(DISTINCT y), bool_and(x > 0) FROM a GROUP BY k
 SELECT array_agg(id), string_agg(id::text, '') FROM (SELECT id FROM a ORDER BY id DESC) t

@@ -4,7 +4,6 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.OuterReference;
-import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
@@ -82,11 +81,6 @@ final class BindingContext {
     Expression materializeValue(Expression value, LogicalNode plan, List<Assignment> assignments) {
         if (value instanceof ColumnReference column && plan.getOutputColumns().contains(column)) {
             return value;
-        }
-        for (Assignment assignment : assignments) {
-            if (assignment.value().equals(value) && !ExpressionProperties.isVolatile(value)) {
-                return assignment.column();
-            }
         }
         assignments.add(allocator.createAssignment(value));
         return assignments.getLast().column();

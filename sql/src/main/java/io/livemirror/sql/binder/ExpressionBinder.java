@@ -81,14 +81,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     NamedColumn bindColumn(ExpressionNode node) {
         return BindingErrors.runAtPosition(node.position(), () -> switch (node) {
             case ColumnName name -> scope.resolveColumn(name.parts());
-            case Star star
-            when !star.qualifier().isEmpty() ->
-                new NamedColumn(
-                        star.qualifier().getLast(),
-                        Literal.ofNull(DataType.TEXT),
-                        scope.expandStar(star.qualifier()),
-                        false,
-                        () -> {});
+            case Star star when !star.qualifier().isEmpty() -> scope.resolveRecord(star.qualifier());
             case FunctionCall call
             when ExpressionResolver.isSetReturning(call.name().name()) -> new FunctionBinder(this).bindSetColumn(call);
             default -> NamedColumn.of(ColumnNames.ANONYMOUS, bindExpression(node));

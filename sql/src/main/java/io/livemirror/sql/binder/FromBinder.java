@@ -28,12 +28,20 @@ final class FromBinder {
         static BoundFrom of(
                 BoundQuery query, @Nullable String schemaName, String name, FromItem.@Nullable Alias alias) {
             Range range = alias == null
-                    ? new Range(schemaName, name, query.columns())
+                    ? new Range(schemaName, name, query.columns(), false)
                     : new Range(
                             null,
                             alias.name(),
-                            NamedColumn.renameColumns(alias.name(), query.columns(), alias.columnNames()));
+                            NamedColumn.renameColumns(alias.name(), query.columns(), alias.columnNames()),
+                            false);
             return new BoundFrom(query.plan(), List.of(range), range.columns());
+        }
+
+        BoundFrom markOptionalIf(boolean isOptional) {
+            return isOptional
+                    ? new BoundFrom(
+                            plan, ranges.stream().map(Range::markOptional).toList(), columns)
+                    : this;
         }
     }
 
@@ -92,7 +100,9 @@ final class FromBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
         }
-        List<Range> ranges = mergeRanges(left, right);
+        List<Range> ranges = mergeRanges(
+                left.markOptionalIf(type == JoinType.RIGHT || type == JoinType.FULL),
+                right.markOptionalIf(type == JoinType.LEFT || type == JoinType.FULL));
         if (join.condition() == null) {
             return bindUsing(
                     type, join.natural() ? findCommonNames(left, right) : join.usingColumns(), left, right, ranges);

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Binds function calls, and sends aggregates and set-returning functions to their SELECT. */
 final class FunctionBinder {
@@ -31,8 +30,6 @@ final class FunctionBinder {
     /** The aggregates whose result shows the order of their input. */
     private static final Set<String> ORDER_SENSITIVE_AGGREGATES =
             Set.of("array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg");
-
-    private static final Set<String> RECORD_CONVERTERS = Set.of("to_jsonb", "jsonb_agg");
 
     private final ExpressionBinder binder;
     private final BindingContext context;
@@ -70,7 +67,9 @@ final class FunctionBinder {
     }
 
     private Expression bindOrdinaryCall(FunctionCall call) {
-        Expression result = ExpressionResolver.resolveFunction(call.name().name(), bindArguments(call, binder));
+        String name = call.name().name();
+        Expression result = ExpressionResolver.resolveFunction(
+                name.equals("row_to_json") ? "to_json" : name, bindArguments(call, binder));
         if (call.star()
                 || call.distinct()
                 || call.filter() != null
@@ -107,18 +106,11 @@ final class FunctionBinder {
         if (name.equals("make_interval")) {
             return bindIntervalArguments(call, argumentBinder);
         }
-        if (!RECORD_CONVERTERS.contains(name) || call.arguments().size() != 1) {
+        if (!RecordArguments.acceptsRecord(name) || call.arguments().size() != 1 || call.distinct()) {
             return argumentBinder.bindExpressions(call.arguments());
         }
-        NamedColumn argument = argumentBinder.bindColumn(call.arguments().getFirst());
-        if (argument.fields().isEmpty()) {
-            return List.of(argument.value());
-        }
-        return List.of(ExpressionResolver.resolveFunction(
-                "jsonb_build_object",
-                argument.fields().stream()
-                        .flatMap(field -> Stream.of(Literal.ofText(field.name()), field.getScalarValue()))
-                        .toList()));
+        return List.of(RecordArguments.convertArgument(
+                name, argumentBinder.bindColumn(call.arguments().getFirst())));
     }
 
     private static List<Expression> bindIntervalArguments(FunctionCall call, ExpressionBinder argumentBinder) {

@@ -3,6 +3,7 @@ package io.livemirror.sql.binder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Literal;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.UnaryOperator;
 /**
  * A column that a query outputs or that a name can refer to.
  *
+ * @param value for a record, a value that is null only if the record itself is
  * @param fields the members of a record value, such as the result of {@code jsonb_each}; otherwise empty
  * @param isHidden whether {@code *} omits the column
  * @param readRecorder records a use of the column, for privilege checks
@@ -23,8 +25,11 @@ public record NamedColumn(
 
     /** Creates a scalar column if there is one field, and a record otherwise. */
     static NamedColumn ofFields(String name, List<NamedColumn> fields) {
-        return new NamedColumn(
-                name, fields.getFirst().value(), fields.size() == 1 ? List.of() : fields, false, () -> {});
+        return fields.size() == 1 ? of(name, fields.getFirst().value()) : ofRecord(name, Literal.TRUE, fields);
+    }
+
+    static NamedColumn ofRecord(String name, Expression presence, List<NamedColumn> fields) {
+        return new NamedColumn(name, presence, fields, false, () -> {});
     }
 
     /** Returns the values of scalar {@code columns}. */

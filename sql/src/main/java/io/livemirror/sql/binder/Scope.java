@@ -2,7 +2,6 @@ package io.livemirror.sql.binder;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Literal;
 import java.util.List;
@@ -19,8 +18,17 @@ record Scope(
         @Nullable Scope parent, List<Range> ranges, List<NamedColumn> columns, Map<String, CommonTable> commonTables) {
     static final Scope EMPTY = new Scope(null, List.of(), List.of(), Map.of());
 
-    /** A FROM item. {@code schemaName} is set only for a relation without an alias. */
-    record Range(@Nullable String schemaName, String name, List<NamedColumn> columns) {}
+    /**
+     * A FROM item.
+     *
+     * @param schemaName is set only for a relation without an alias
+     * @param isOptional whether an outer join pads the item with nulls
+     */
+    record Range(@Nullable String schemaName, String name, List<NamedColumn> columns, boolean isOptional) {
+        Range markOptional() {
+            return new Range(schemaName, name, columns, true);
+        }
+    }
 
     /** A WITH query. Only the names and types of {@code columns} matter. */
     record CommonTable(int cteId, List<NamedColumn> columns) {}
@@ -57,10 +65,23 @@ record Scope(
             }
         }
         if (findRange(parts) != null) {
-            List<NamedColumn> fields = expandStar(parts);
-            return new NamedColumn(name, Literal.ofNull(DataType.TEXT), fields, false, () -> {});
+            return resolveRecord(parts);
         }
         throw new LivemirrorException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+    }
+
+    /** Resolves the name of a FROM item to its whole row. */
+    NamedColumn resolveRecord(List<String> qualifier) {
+        Range range = resolveRange(qualifier);
+        // A table's _source is null only in a row that an outer join pads.
+        List<NamedColumn> sourceColumns =
+                range.columns.stream().filter(NamedColumn::isHidden).toList();
+        if (range.isOptional && sourceColumns.size() != 1) {
+            throw LivemirrorException.createUnsupported("the whole row of \"" + range.name
+                    + "\", which is not a mirrored table, on the nullable side of an outer join");
+        }
+        return NamedColumn.ofRecord(
+                range.name, range.isOptional ? sourceColumns.getFirst().value() : Literal.TRUE, expandStar(qualifier));
     }
 
     List<NamedColumn> expandStar(List<String> qualifier) {

@@ -124,11 +124,15 @@ final class SelectBinder {
                 value -> keepsUnknown && value.type().kind() == TypeKind.UNKNOWN
                         ? value
                         : context.materializeValue(Coercions.resolveUnknown(value), plan, assignments);
-        // A key that equals a volatile output must have that output's value instead of evaluating it again.
+        // A key that equals an output shares its column. Equal outputs do not, since grouping sets can tell them apart.
         Map<Expression, Expression> outputColumns = new HashMap<>();
         outputs = outputs.stream()
                 .map(column -> column.mapValues(value -> {
                     Expression materialized = materializer.apply(value);
+                    if (materialized instanceof ColumnReference && materialized.equals(outputColumns.get(value))) {
+                        assignments.add(context.allocator.createAssignment(value));
+                        return assignments.getLast().column();
+                    }
                     outputColumns.putIfAbsent(value, materialized);
                     return materialized;
                 }))

@@ -27,6 +27,7 @@ import io.livemirror.sql.logical.LogicalOperator.Values;
 import io.livemirror.sql.logical.LogicalOperator.With;
 import io.livemirror.sql.logical.OperatorRewriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -162,6 +163,22 @@ public final class CardinalityEstimator {
             keyCount *= valueCount;
         }
         return Math.min(keyCount, estimateRowCount(input));
+    }
+
+    /** Assumes that columns without statistics that are joined to a unique key are foreign keys, with as many values. */
+    void recordEquivalence(Collection<ColumnReference> equalColumns) {
+        double keyCount = equalColumns.stream()
+                .map(this::getColumn)
+                .filter(column -> column.uniqueKey().size() == 1)
+                .mapToDouble(ColumnEstimate::tableRowCount)
+                .max()
+                .orElse(0);
+        for (ColumnReference column : equalColumns) {
+            ColumnEstimate estimate = getColumn(column);
+            if (estimate.distinctCount() == 0) {
+                columns.put(column.index(), estimate.withDistinctCount(Math.min(keyCount, estimate.tableRowCount())));
+            }
+        }
     }
 
     /** Estimates a join from the estimates of inputs whose columns this estimator has seen. */

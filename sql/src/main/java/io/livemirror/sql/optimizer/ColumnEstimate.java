@@ -53,6 +53,10 @@ record ColumnEstimate(
         return new ColumnEstimate(key.size() == 1 ? keyCount : distinctCount, minimum, maximum, keyCount, key);
     }
 
+    ColumnEstimate withDistinctCount(double count) {
+        return new ColumnEstimate(count, minimum, maximum, tableRowCount, uniqueKey);
+    }
+
     /** Returns the distinct count, assuming at most {@code defaultCount} if it is unknown. */
     double getDistinctCount(double defaultCount) {
         return Math.max(1, distinctCount > 0 ? distinctCount : Math.min(tableRowCount, defaultCount));

@@ -3,7 +3,6 @@ package io.livemirror.sql.optimizer;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
-import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator;
@@ -15,7 +14,6 @@ import io.livemirror.sql.logical.LogicalOperator.Scan;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.With;
 import io.livemirror.sql.logical.OperatorRewriter;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,26 +74,16 @@ record CommonTableInliner(ColumnAllocator allocator) {
                                     column, _ -> allocator.allocateColumn(column.type()))));
         }
         // The definition's outputs take the scan's ids, so that no operator separates its joins from the reader's.
-        List<Assignment> duplicates = new ArrayList<>();
         for (int index = 0; index < with.values().size(); index++) {
-            int firstIndex = with.values().indexOf(with.values().get(index));
-            if (firstIndex == index) {
-                renamedColumns.put(
-                        (ColumnReference) with.values().get(index),
-                        scan.columns().get(index));
-            } else {
-                duplicates.add(
-                        new Assignment(scan.columns().get(index), scan.columns().get(firstIndex)));
-            }
+            renamedColumns.put(
+                    (ColumnReference) with.values().get(index), scan.columns().get(index));
         }
         UnaryOperator<ColumnReference> renamer = column -> renamedColumns.getOrDefault(column, column);
         OperatorRewriter rewriter = new OperatorRewriter(
                 expression -> Expressions.rewriteBottomUp(
                         expression, each -> each instanceof ColumnReference column ? renamer.apply(column) : each),
                 renamer);
-        return definition
-                .rewriteBottomUp(
-                        each -> new LogicalNode(rewriter.rewriteOperator(each.getOperator()), each.getInputs()))
-                .addColumns(duplicates);
+        return definition.rewriteBottomUp(
+                each -> new LogicalNode(rewriter.rewriteOperator(each.getOperator()), each.getInputs()));
     }
 }

@@ -47,6 +47,7 @@ final class JoinGraph {
 
     JoinGraph(LogicalNode root, UnaryOperator<LogicalNode> relationOptimizer, CardinalityEstimator estimator) {
         addTree(root, relationOptimizer);
+        members.forEach(member -> estimator.estimateRowCount(member.plan));
         ColumnSet innerColumns = members.stream()
                 .filter(member -> member.join == null)
                 .map(member -> member.plan.getOutputColumns())
@@ -119,6 +120,7 @@ final class JoinGraph {
     }
 
     private void addEquivalenceClass(Set<ColumnReference> columns, CardinalityEstimator estimator) {
+        estimator.recordEquivalence(columns);
         Map<Long, ClassMember> membersByRelation = new LinkedHashMap<>();
         for (ColumnReference column : columns) {
             long relation = findRelations(ColumnSet.of(column));
