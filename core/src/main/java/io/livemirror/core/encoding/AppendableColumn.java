@@ -6,6 +6,8 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,29 +21,63 @@ public final class AppendableColumn implements EncodedColumn {
     private final DataType type;
     private final SegmentAllocator allocator;
     private final BlockEncoder encoder = new BlockEncoder();
-    private ColumnBlock[] blocks = new ColumnBlock[4];
-    private int encodedBlockCount;
-    private long encodedByteSize;
-    private ColumnStatistics encodedStatistics = ColumnStatistics.EMPTY;
     private VectorBuffer tail;
-    private ColumnStatistics tailStatistics = ColumnStatistics.EMPTY;
-    private volatile Prefix published;
+    private volatile Generation generation;
 
-    /** What readers see. Appends modify nothing that it covers. */
-    private record Prefix(
-            int rowCount,
-            ColumnBlock[] blocks,
-            VectorBlock tail,
-            @Nullable Dictionary dictionary,
-            ColumnStatistics encodedStatistics,
-            long byteSize) {}
+    /**
+     * The encoded blocks and the rows after them. An append allocates nothing: it widens the bounds, and then publishes
+     * the row count. A reader reads that count first, so the bounds and the vector that it sees cover its rows.
+     */
+    private static final class Generation {
+        private static final VarHandle TAIL_ROW_COUNT = findTailRowCountHandle();
+
+        final ColumnBlock[] blocks;
+        final int blockCount;
+        final @Nullable Dictionary dictionary;
+        final ColumnStatistics encodedStatistics;
+        final long encodedByteSize;
+        volatile ColumnVector tailVector;
+        volatile int tailRowCount;
+        long tailMinimum = Long.MAX_VALUE;
+        long tailMaximum = Long.MIN_VALUE;
+        boolean tailHasNulls;
+
+        Generation(
+                ColumnBlock[] blocks,
+                int blockCount,
+                @Nullable Dictionary dictionary,
+                ColumnStatistics encodedStatistics,
+                long encodedByteSize,
+                ColumnVector tailVector) {
+            this.blocks = blocks;
+            this.blockCount = blockCount;
+            this.dictionary = dictionary;
+            this.encodedStatistics = encodedStatistics;
+            this.encodedByteSize = encodedByteSize;
+            this.tailVector = tailVector;
+        }
+
+        private static VarHandle findTailRowCountHandle() {
+            try {
+                return MethodHandles.lookup().findVarHandle(Generation.class, "tailRowCount", int.class);
+            } catch (ReflectiveOperationException e) {
+                throw new LinkageError("no field tailRowCount", e);
+            }
+        }
+
+        ColumnStatistics getTailStatistics() {
+            return tailRowCount == 0
+                    ? ColumnStatistics.EMPTY
+                    : new ColumnStatistics(tailMinimum, tailMaximum, tailHasNulls);
+        }
+    }
 
     /** Creates an empty column. Memory from {@code allocator} must stay valid while the column is read. */
     public AppendableColumn(DataType type, SegmentAllocator allocator) {
         this.type = type;
         this.allocator = allocator;
         tail = new VectorBuffer(type);
-        published = new Prefix(0, blocks, new VectorBlock(tail.toVector(), tailStatistics), null, encodedStatistics, 0);
+        generation = new Generation(new ColumnBlock[4], 0, null, ColumnStatistics.EMPTY, 0, tail.toVector());
     }
 
     /** Appends {@code count} rows of {@code vector}, which has the column's stored representation. */
@@ -50,21 +86,15 @@ public final class AppendableColumn implements EncodedColumn {
         int position = offset;
         while (position < end) {
             int runLength = Math.min(end - position, BLOCK_ROW_COUNT - tail.getRowCount());
+            int arrayVersion = tail.getArrayVersion();
             tail.appendRange(vector, position, runLength);
             if (tail.getRowCount() == BLOCK_ROW_COUNT) {
                 encodeTail();
             } else {
-                tailStatistics = tailStatistics.merge(computeStatistics(vector, position, position + runLength));
+                publishTail(computeStatistics(vector, position, position + runLength), arrayVersion);
             }
             position += runLength;
         }
-        published = new Prefix(
-                encodedBlockCount * BLOCK_ROW_COUNT + tail.getRowCount(),
-                blocks,
-                new VectorBlock(tail.toVector(), tailStatistics),
-                encoder.getDictionary(),
-                encodedStatistics,
-                encodedByteSize + (long) tail.getRowCount() * Long.BYTES + tail.getDataSize());
     }
 
     private static ColumnStatistics computeStatistics(ColumnVector vector, int from, int to) {
@@ -73,25 +103,42 @@ public final class AppendableColumn implements EncodedColumn {
                 : new ColumnStatistics(Long.MIN_VALUE, Long.MAX_VALUE, vector.nulls() != null);
     }
 
+    private void publishTail(ColumnStatistics appended, int previousArrayVersion) {
+        Generation current = generation;
+        current.tailMinimum = Math.min(current.tailMinimum, appended.minimum());
+        current.tailMaximum = Math.max(current.tailMaximum, appended.maximum());
+        current.tailHasNulls |= appended.hasNulls();
+        if (tail.getArrayVersion() != previousArrayVersion) {
+            current.tailVector = tail.toVector();
+        }
+        // A volatile store would wait for the cache misses of this column before the next column could start its own.
+        Generation.TAIL_ROW_COUNT.setRelease(current, tail.getRowCount());
+    }
+
     private void encodeTail() {
         EncodedBlock encoded = encoder.encodeBlock(tail.toVector(), BLOCK_ROW_COUNT);
         MemorySegment data = encoded.size() == 0 ? MemorySegment.NULL : allocator.allocate(encoded.size(), Long.BYTES);
         MemorySegment.copy(encoded.data(), 0, data, Layouts.BYTE, 0, encoded.size());
-        if (encodedBlockCount == blocks.length) {
-            blocks = Arrays.copyOf(blocks, 2 * blocks.length);
-        }
-        blocks[encodedBlockCount++] =
+        Generation previous = generation;
+        ColumnBlock[] blocks = previous.blockCount < previous.blocks.length
+                ? previous.blocks
+                : Arrays.copyOf(previous.blocks, 2 * previous.blockCount);
+        blocks[previous.blockCount] =
                 encoded.header().openBlock(data, () -> Objects.requireNonNull(encoder.getDictionary()));
-        encodedByteSize += encoded.size();
-        encodedStatistics = encodedStatistics.merge(encoded.header().statistics());
         // Readers may still hold the old tail, so it cannot be reused.
         tail = tail.createEmptyCopy();
-        tailStatistics = ColumnStatistics.EMPTY;
+        generation = new Generation(
+                blocks,
+                previous.blockCount + 1,
+                encoder.getDictionary(),
+                previous.encodedStatistics.merge(encoded.header().statistics()),
+                previous.encodedByteSize + encoded.size(),
+                tail.toVector());
     }
 
-    /** Returns the memory that the rows occupy, on and off the heap. */
+    /** Returns the memory that the rows occupy, on and off the heap. It is exact only on the appending thread. */
     public long getByteSize() {
-        return published.byteSize;
+        return generation.encodedByteSize + (long) tail.getRowCount() * Long.BYTES + tail.getDataSize();
     }
 
     @Override
@@ -101,25 +148,27 @@ public final class AppendableColumn implements EncodedColumn {
 
     @Override
     public int getRowCount() {
-        return published.rowCount;
+        Generation current = generation;
+        return current.blockCount * BLOCK_ROW_COUNT + current.tailRowCount;
     }
 
     @Override
     public ColumnStatistics getStatistics() {
-        Prefix prefix = published;
-        return prefix.encodedStatistics.merge(prefix.tail.statistics());
+        Generation current = generation;
+        return current.encodedStatistics.merge(current.getTailStatistics());
     }
 
     @Override
     public ColumnBlock getBlock(int blockIndex) {
-        Prefix prefix = published;
-        if (blockIndex == prefix.rowCount >>> BLOCK_SHIFT) {
-            return prefix.tail;
+        Generation current = generation;
+        if (blockIndex == current.blockCount) {
+            ColumnStatistics statistics = current.getTailStatistics();
+            return new VectorBlock(current.tailVector, statistics);
         }
-        ColumnBlock block = prefix.blocks[blockIndex];
+        ColumnBlock block = current.blocks[blockIndex];
         // The newest dictionary extends the block's own. Sharing it lets readers reuse their per-entry results.
-        return block instanceof DictionaryBlock coded && prefix.dictionary != null
-                ? new DictionaryBlock(coded.codes(), prefix.dictionary)
+        return block instanceof DictionaryBlock coded && current.dictionary != null
+                ? new DictionaryBlock(coded.codes(), current.dictionary)
                 : block;
     }
 }

@@ -2,9 +2,6 @@ package io.livemirror.core.encoding;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
 
 /** A reusable set of rows of one block: a bitmap, from which a count and an index list are derived on demand. */
 public final class BlockSelection {
@@ -13,7 +10,6 @@ public final class BlockSelection {
     static final int[] ALL_ROW_INDEXES =
             IntStream.range(0, EncodedColumn.BLOCK_ROW_COUNT).toArray();
 
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final int UNKNOWN_COUNT = -1;
     /** Below this count, visiting each set bit is cheaper than compressing every vector of the block. */
     private static final int MIN_DENSE_COUNT = 48;
@@ -75,7 +71,7 @@ public final class BlockSelection {
                 rowIndexes = new int[Math.min(2 * selectedCount, EncodedColumn.BLOCK_ROW_COUNT) + Long.SIZE];
             }
             if (CompressKernels.IS_SUPPORTED && selectedCount >= MIN_DENSE_COUNT) {
-                compressRowIndexes(words, rowIndexes);
+                CompressKernels.compressRowIndexes(words, rowIndexes);
             } else {
                 listSetBits(words, rowIndexes);
             }
@@ -96,18 +92,6 @@ public final class BlockSelection {
             words[rowIndex >>> 6] |= 1L << rowIndex;
         }
         count = keptCount;
-    }
-
-    private static void compressRowIndexes(long[] words, int[] target) {
-        int targetIndex = 0;
-        long laneMask = -1L >>> (Long.SIZE - INTS.length());
-        for (int rowIndex = 0; rowIndex < EncodedColumn.BLOCK_ROW_COUNT; rowIndex += INTS.length()) {
-            long bits = (words[rowIndex >>> 6] >>> rowIndex) & laneMask;
-            IntVector.fromArray(INTS, ALL_ROW_INDEXES, rowIndex)
-                    .compress(VectorMask.fromLong(INTS, bits))
-                    .intoArray(target, targetIndex);
-            targetIndex += Long.bitCount(bits);
-        }
     }
 
     private static void listSetBits(long[] words, int[] target) {

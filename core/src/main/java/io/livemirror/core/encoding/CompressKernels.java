@@ -15,7 +15,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Decodes the selected rows of a packed block with AVX-512: it compresses the stored values 64 bytes at a time, and then
- * widens only those that are left. {@link PackedKernels} has the scalar equivalents. Each width has its own methods,
+ * widens only those that are left. {@link PackedValues} has the scalar equivalents. Each width has its own methods,
  * because the Vector API compiles to machine instructions only when the species are constants.
  */
 final class CompressKernels {
@@ -97,6 +97,28 @@ final class CompressKernels {
                     base,
                     target,
                     targetOffset);
+        }
+    }
+
+    /** Lists the set bits of a block's bitmap. */
+    static void compressRowIndexes(long[] words, int[] target) {
+        int targetIndex = 0;
+        for (int rowIndex = 0; rowIndex < EncodedColumn.BLOCK_ROW_COUNT; rowIndex += INTS.length()) {
+            long bits = (words[rowIndex >>> 6] >>> rowIndex) & 0xFFFF;
+            IntVector.fromArray(INTS, BlockSelection.ALL_ROW_INDEXES, rowIndex)
+                    .compress(VectorMask.fromLong(INTS, bits))
+                    .intoArray(target, targetIndex);
+            targetIndex += Long.bitCount(bits);
+        }
+    }
+
+    /** Writes the null flags of the selected rows, and up to 64 false flags after them. */
+    static void compressNulls(MemorySegment data, int rowCount, long[] words, boolean[] target, int targetOffset) {
+        int targetIndex = targetOffset;
+        for (int wordIndex = 0; wordIndex * Long.SIZE < rowCount; wordIndex++) {
+            long nulls = Long.compress(data.getAtIndex(Layouts.LONG, wordIndex), words[wordIndex]);
+            VectorMask.fromLong(BYTES, nulls).intoArray(target, targetIndex);
+            targetIndex += Long.bitCount(words[wordIndex]);
         }
     }
 

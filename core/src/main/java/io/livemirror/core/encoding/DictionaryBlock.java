@@ -24,7 +24,7 @@ public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implemen
         int offset = target.getRowCount();
         if (target.acceptsCodes(dictionary)) {
             int[] targetCodes = target.extendCodes(dictionary, to - from);
-            PackedKernels.gatherInts(codes, rowIndexes, from, to, targetCodes, offset);
+            PackedValues.gatherInts(codes, rowIndexes, from, to, targetCodes, offset);
         } else {
             BytesVector values = dictionary.values();
             for (int index = from; index < to; index++) {

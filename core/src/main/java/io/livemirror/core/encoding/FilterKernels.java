@@ -42,7 +42,7 @@ final class FilterKernels {
             long matches = 0;
             for (long word = words[wordIndex]; word != 0; word &= word - 1) {
                 int bit = Long.numberOfTrailingZeros(word);
-                long value = PackedKernels.loadDifference(data, offset, width, wordIndex * Long.SIZE + bit);
+                long value = PackedValues.loadDifference(data, offset, width, wordIndex * Long.SIZE + bit);
                 matches |= (Long.compareUnsigned(value - lower, upper - lower) <= 0 ? 1L : 0L) << bit;
             }
             words[wordIndex] &= matches ^ inversion;
@@ -129,7 +129,7 @@ final class FilterKernels {
             long kept = 0;
             for (long word = words[wordIndex]; word != 0; word &= word - 1) {
                 int bit = Long.numberOfTrailingZeros(word);
-                int stored = (int) PackedKernels.loadDifference(data, offset, width, wordIndex * Long.SIZE + bit);
+                int stored = (int) PackedValues.loadDifference(data, offset, width, wordIndex * Long.SIZE + bit);
                 kept |= (long) matches[stored + addend] << bit;
             }
             words[wordIndex] = kept;

@@ -1,8 +1,6 @@
 package io.livemirror.core.encoding;
 
 import java.lang.foreign.MemorySegment;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorMask;
 
 /** Operations on the bitmap of null rows at the start of an encoded block. */
 final class NullBitmaps {
@@ -19,23 +17,6 @@ final class NullBitmaps {
     static void gatherNulls(MemorySegment data, int[] rowIndexes, int from, int to, boolean[] target, int offset) {
         for (int index = from; index < to; index++) {
             target[offset + index - from] = isNull(data, rowIndexes[index] & EncodedColumn.BLOCK_MASK);
-        }
-    }
-
-    /** Sets the flags of the selected null rows. The flags from {@code offset} must be false. */
-    static void markSelectedNulls(MemorySegment data, int rowCount, long[] words, boolean[] target, int offset) {
-        int position = offset;
-        for (int wordIndex = 0; wordIndex * Long.SIZE < rowCount; wordIndex++) {
-            long word = words[wordIndex];
-            long nulls = Long.compress(data.getAtIndex(Layouts.LONG, wordIndex), word);
-            if (CompressKernels.IS_SUPPORTED) {
-                VectorMask.fromLong(ByteVector.SPECIES_512, nulls).intoArray(target, position);
-            } else {
-                for (; nulls != 0; nulls &= nulls - 1) {
-                    target[position + Long.numberOfTrailingZeros(nulls)] = true;
-                }
-            }
-            position += Long.bitCount(word);
         }
     }
 

@@ -50,13 +50,13 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
 
     @Override
     public long getLong(int rowIndex) {
-        return getBase() + PackedKernels.loadDifference(data, getValueOffset(), width, rowIndex);
+        return getBase() + PackedValues.loadDifference(data, getValueOffset(), width, rowIndex);
     }
 
     @Override
     public void gather(int[] rowIndexes, int from, int to, VectorBuffer target) {
         int offset = target.getRowCount();
-        PackedKernels.gatherLongs(this, rowIndexes, from, to, target.extendLongs(to - from), offset);
+        PackedValues.gatherLongs(this, rowIndexes, from, to, target.extendLongs(to - from), offset);
         gatherNulls(rowIndexes, from, to, target, offset);
     }
 
@@ -76,7 +76,7 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         } else if (isDense(selection)) {
             CompressKernels.decodeLongs(this, selection.getWords(), values, offset);
         } else {
-            PackedKernels.gatherLongs(this, selection.getRowIndexes(), 0, count, values, offset);
+            PackedValues.gatherLongs(this, selection.getRowIndexes(), 0, count, values, offset);
         }
         decodeNulls(selection, target, offset);
     }
@@ -89,13 +89,15 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         } else if (isDense(selection)) {
             CompressKernels.decodeCodes(this, selection.getWords(), target, offset);
         } else {
-            PackedKernels.gatherInts(this, selection.getRowIndexes(), 0, count, target, offset);
+            PackedValues.gatherInts(this, selection.getRowIndexes(), 0, count, target, offset);
         }
     }
 
     void decodeNulls(BlockSelection selection, VectorBuffer target, int offset) {
-        if (statistics.hasNulls()) {
-            NullBitmaps.markSelectedNulls(data, rowCount, selection.getWords(), target.getMutableNulls(), offset);
+        if (statistics.hasNulls() && isDense(selection)) {
+            CompressKernels.compressNulls(data, rowCount, selection.getWords(), target.getMutableNulls(), offset);
+        } else if (statistics.hasNulls()) {
+            gatherNulls(selection.getRowIndexes(), 0, selection.getCount(), target, offset);
         }
     }
 

@@ -5,9 +5,6 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import java.util.Arrays;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct byte strings from 0, in order of first appearance. */
@@ -15,7 +12,7 @@ public final class StringInterner {
     /** The code of a null row. */
     public static final int NULL_CODE = -1;
 
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
     private final VectorBuffer entries = new VectorBuffer(DataType.TEXT);
     private BytesVector values = (BytesVector) entries.toVector();
@@ -76,15 +73,15 @@ public final class StringInterner {
         BytesVector input = vector.dictionary();
         if (input != translatedDictionary || translatedCodes.length < vector.dictionarySize()) {
             translatedDictionary = input;
-            translatedCodes = new int[Math.max(vector.dictionarySize(), 2 * INTS.length())];
+            translatedCodes = new int[Math.max(vector.dictionarySize(), MAX_PERMUTED_SIZE)];
         }
         int[] translation = translatedCodes;
         int[] inputCodes = vector.codes();
         int missing = 0;
         int vectorRowCount = 0;
-        if (vector.dictionarySize() <= 2 * INTS.length()) {
-            vectorRowCount = INTS.loopBound(rowCount);
-            missing = permuteCodes(translation, inputCodes, vectorRowCount, codes);
+        if (vector.dictionarySize() <= MAX_PERMUTED_SIZE) {
+            vectorRowCount = ArrayKernels.INTS.loopBound(rowCount);
+            missing = ArrayKernels.permuteCodes(translation, inputCodes, vectorRowCount, codes);
         }
         for (int rowIndex = vectorRowCount; rowIndex < rowCount; rowIndex++) {
             int code = translation[inputCodes[rowIndex]] - 1;
@@ -99,20 +96,6 @@ public final class StringInterner {
             }
             codes[rowIndex] = translation[inputCode] - 1;
         }
-    }
-
-    /** Translates with a table of two vectors. Returns a negative number if an entry has not been seen. */
-    private static int permuteCodes(int[] translation, int[] inputCodes, int rowCount, int[] codes) {
-        IntVector low = IntVector.fromArray(INTS, translation, 0).sub(1);
-        IntVector high = IntVector.fromArray(INTS, translation, INTS.length()).sub(1);
-        IntVector missing = IntVector.zero(INTS);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex += INTS.length()) {
-            IntVector translated =
-                    IntVector.fromArray(INTS, inputCodes, rowIndex).selectFrom(low, high);
-            translated.intoArray(codes, rowIndex);
-            missing = missing.or(translated);
-        }
-        return missing.reduceLanes(VectorOperators.OR);
     }
 
     public int internValue(byte[] data, int start, int length) {

@@ -37,6 +37,7 @@ public final class VectorBuffer {
     private int rowCount;
     private int capacity;
     private int dataSize;
+    private int arrayVersion;
 
     public VectorBuffer(DataType type) {
         holdsLongs = type.getPhysicalType() == PhysicalType.LONG;
@@ -62,6 +63,11 @@ public final class VectorBuffer {
     /** Returns the bytes that the strings occupy. */
     public int getDataSize() {
         return dataSize;
+    }
+
+    /** Returns a number that changes whenever an earlier result of {@link #toVector} stops seeing the appended rows. */
+    int getArrayVersion() {
+        return arrayVersion;
     }
 
     public void reset() {
@@ -160,6 +166,7 @@ public final class VectorBuffer {
         reserveRows(count);
         if (longs.length < capacity) {
             longs = Arrays.copyOf(longs, capacity);
+            arrayVersion++;
         }
         rowCount += count;
         return longs;
@@ -197,6 +204,7 @@ public final class VectorBuffer {
         if (nulls.length < capacity) {
             nulls = Arrays.copyOf(nulls, capacity);
         }
+        arrayVersion += hasNulls ? 0 : 1;
         hasNulls = true;
         return nulls;
     }
@@ -216,6 +224,7 @@ public final class VectorBuffer {
         if (starts.length < capacity) {
             starts = Arrays.copyOf(starts, capacity);
             lengths = Arrays.copyOf(lengths, capacity);
+            arrayVersion++;
         }
         if (dictionary != null) {
             replaceCodesWithBytes(dictionary.values());
@@ -233,6 +242,7 @@ public final class VectorBuffer {
                                 .formatted(rowCount, requiredSize, MAX_DATA_SIZE));
             }
             data = Arrays.copyOf(data, Math.clamp(2L * data.length, (int) requiredSize, MAX_DATA_SIZE));
+            arrayVersion++;
         }
     }
 

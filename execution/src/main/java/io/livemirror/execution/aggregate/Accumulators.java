@@ -40,7 +40,7 @@ public final class Accumulators {
                     types,
                     listSortKeys(call),
                     call.resultType(),
-                    CollectionFunctions.createResultFunction(function, types, context));
+                    CollectionFunctions.createResultFunction(function, types, context.getTimeZone()));
         } else if (dependsOnOrder(function, call)) {
             accumulator = new CollectingAccumulator(
                     types, listSortKeys(call), call.resultType(), rows -> aggregateRows(function, call, rows));

@@ -4,17 +4,13 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.JsonParser;
-import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.execution.expression.EvaluationContext;
-import io.livemirror.execution.expression.Evaluator;
-import io.livemirror.execution.expression.Expression.ColumnReference;
-import io.livemirror.execution.expression.ExpressionCompiler;
-import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.function.JsonConstructors;
 import java.io.ByteArrayOutputStream;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -26,20 +22,12 @@ final class CollectionFunctions {
     private CollectionFunctions() {}
 
     static Function<Batch, @Nullable Object> createResultFunction(
-            AggregateFunction function, List<DataType> types, EvaluationContext context) {
+            AggregateFunction function, List<DataType> types, ZoneId zone) {
         return switch (function) {
             case STRING_AGG -> CollectionFunctions::joinStrings;
             case ARRAY_AGG -> rows -> listValues(types.getFirst(), rows.columns()[0], rows.rowCount());
-            case JSON_AGG, JSONB_AGG -> {
-                Evaluator elements = compileToJson(types, 0, context);
-                String separator = types.getFirst().kind() == TypeKind.ARRAY ? ", \n " : ", ";
-                yield rows -> finishJson(function, "[" + String.join(separator, formatJson(elements, rows)) + "]");
-            }
-            default -> {
-                Evaluator keys = compileToJson(types, 0, context);
-                Evaluator values = compileToJson(types, 1, context);
-                yield rows -> finishJson(function, joinMembers(types.getFirst(), keys, values, rows));
-            }
+            case JSON_AGG, JSONB_AGG -> rows -> finishJson(function, joinElements(types.getFirst(), rows, zone));
+            default -> rows -> finishJson(function, joinMembers(types, rows, zone));
         };
     }
 
@@ -70,32 +58,24 @@ final class CollectionFunctions {
         return values;
     }
 
-    private static Evaluator compileToJson(List<DataType> types, int column, EvaluationContext context) {
-        return ExpressionCompiler.compile(
-                ExpressionResolver.resolveFunction("to_json", List.of(new ColumnReference(column, types.get(column)))),
-                context);
-    }
-
-    private static List<String> formatJson(Evaluator toJson, Batch rows) {
-        return listValues(DataType.JSON, toJson.evaluate(rows), rows.rowCount()).stream()
-                .map(String::valueOf)
-                .toList();
-    }
-
-    private static String joinMembers(DataType keyType, Evaluator keys, Evaluator values, Batch rows) {
-        if (keyType.kind() == TypeKind.ARRAY || keyType.kind() == TypeKind.JSON || keyType.kind() == TypeKind.JSONB) {
-            throw new LivemirrorException(
-                    SqlState.INVALID_PARAMETER_VALUE, "key value must be scalar, not array, composite, or json");
+    private static String joinElements(DataType type, Batch rows, ZoneId zone) {
+        StringJoiner array = new StringJoiner(type.kind() == TypeKind.ARRAY ? ", \n " : ", ", "[", "]");
+        for (Object value : listValues(type, rows.columns()[0], rows.rowCount())) {
+            array.add(JsonConstructors.formatJson(type, value, zone));
         }
-        List<String> keyTexts = formatJson(keys, rows);
-        List<String> valueTexts = formatJson(values, rows);
+        return array.toString();
+    }
+
+    private static String joinMembers(List<DataType> types, Batch rows, ZoneId zone) {
         StringJoiner object = new StringJoiner(", ", "{ ", " }");
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-            if (rows.columns()[0].isNull(rowIndex)) {
+            Object key = Values.readNullable(types.get(0), rows.columns()[0], rowIndex);
+            if (key == null) {
                 throw new LivemirrorException(SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
             }
-            String key = keyTexts.get(rowIndex);
-            object.add((key.startsWith("\"") ? key : JsonValue.quoteString(key)) + " : " + valueTexts.get(rowIndex));
+            Object value = Values.readNullable(types.get(1), rows.columns()[1], rowIndex);
+            object.add(JsonConstructors.formatKey(types.get(0), key, zone) + " : "
+                    + JsonConstructors.formatJson(types.get(1), value, zone));
         }
         return object.toString();
     }

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.encoding.ArrayKernels;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -98,7 +99,7 @@ final class ExactSumAccumulator implements Accumulator {
 
     private static long[] tagPresentValues(long[] values, boolean[] nulls, int rowCount) {
         long[] tagged = rowCount <= Batch.TARGET_ROW_COUNT ? TAG_BUFFERS.get() : new long[rowCount];
-        NullFlags.tagPresentValues(values, nulls, rowCount, tagged);
+        ArrayKernels.tagPresentValues(values, nulls, rowCount, tagged);
         return tagged;
     }
 

@@ -61,7 +61,8 @@ final class HashAggregation implements BlockingOperator {
                     (partitionIndex, sink) -> aggregatePartition(rows, partitionIndex, sink::accept));
         }
         Aggregator merged = sinks.isEmpty() ? new Aggregator(layout) : sinks.getFirst().aggregator;
-        for (int index = 1; index < sinks.size(); index++) {
+        // Without mergeable states, any row would have created the partitions.
+        for (int index = 1; hasMergeableStates && index < sinks.size(); index++) {
             sinks.get(index).aggregator.writeOutput(true, merged::mergeStates);
         }
         return MorselSource.ofReader(

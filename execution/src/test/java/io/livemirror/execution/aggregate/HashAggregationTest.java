@@ -109,6 +109,17 @@ class HashAggregationTest {
     }
 
     @Test
+    void globalAggregateOfNoRowsReturnsOneRow() {
+        List<DataType> types = List.of(DataType.TEXT);
+        assertThat(computeValue(types, List.of(), createCall("array_agg", types, List.of(0), false, List.of())))
+                .isNull();
+        assertThat(computeValue(types, List.of(), createCall("count", types, List.of(0), true, List.of())))
+                .isEqualTo(0L);
+        assertThat(computeValue(types, List.of(), createCall("max", types, List.of(0), false, List.of())))
+                .isNull();
+    }
+
+    @Test
     void undefinedOverloadNamesArgumentTypes() {
         assertThatThrownBy(() -> AggregateFunctions.resolveArgumentTypes("sum", List.of(DataType.TEXT)))
                 .hasMessage("function sum(text) does not exist");

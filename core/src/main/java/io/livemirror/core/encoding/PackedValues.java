@@ -3,8 +3,8 @@ package io.livemirror.core.encoding;
 import java.lang.foreign.MemorySegment;
 
 /** Scalar access to the values of packed blocks. */
-final class PackedKernels {
-    private PackedKernels() {}
+final class PackedValues {
+    private PackedValues() {}
 
     static long loadDifference(MemorySegment data, int offset, int width, int rowIndex) {
         // The compiler moves these loop-invariant branches out of the callers' loops.
