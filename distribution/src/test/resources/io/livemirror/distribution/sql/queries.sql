@@ -6,7 +6,7 @@ SELECT 1 + x::bigint * 2, -x ^ 2, 2 ^ 3 ^ 2, - 2 * 3 % 4, 1 + 2 || 'a', NOT x = 
 SELECT x BETWEEN 1 AND 3 AND y > 2, x NOT BETWEEN SYMMETRIC 4 AND 1, x IS NOT DISTINCT FROM y, x > 1 IS NOT TRUE, (x > 1) IS UNKNOWN, x ISNULL FROM a
 SELECT -2147483648, 2147483648, -9223372036854775808, 9223372036854775808, 1e3, .5, 1_000, 0x1F, 0b101, 0o17
 SELECT 'it''s', E'a\tb\x41\101\u00e9\'', $$a'b$$, $q$a$$b$q$, "X"."Y" FROM (SELECT 1 AS "Y") "X"
-SELECT interval '2 hours', interval '3' month, timestamp with time zone '2027-01-06 10:00+02', double precision '1.5', char 'abc', 'abc'::char, date '2027-01-06' + 1
+SELECT interval '2 hours', interval '3' month, interval '1 2' day to hour, interval '1.5' day, timestamp with time zone '2027-01-06 10:00+02', double precision '1.5', char 'abc', 'abc'::char, date '2027-01-06' + 1
 SELECT timestamptz '2027-01-06 10:00+00' AT TIME ZONE 'Asia/Tokyo', timestamp '2027-01-06' - timestamp '2027-01-01', date_trunc('hour', timestamp '2027-01-06 10:20'), now() > '2020-01-01'
 SELECT extract(year FROM date '2027-01-06'), substring('abcdef' FROM 2 FOR 3), substring('abcdef' FOR 2), position('c' IN 'abc'), trim(LEADING 'a' FROM 'aab'), trim(' a '), overlay('abc' PLACING 'X' FROM 2)
 SELECT 'abc' LIKE 'a%', 'a%' LIKE 'a!%' ESCAPE '!', 'ABC' NOT ILIKE 'a_c', 'abc' SIMILAR TO '(a|b)%', 'abc' OPERATOR(pg_catalog.~) '^a' COLLATE pg_catalog.default, 'a' LIKE ANY (ARRAY['b', 'a%'])

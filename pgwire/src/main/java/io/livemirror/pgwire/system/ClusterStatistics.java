@@ -1,5 +1,6 @@
 package io.livemirror.pgwire.system;
 
+import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.time.Clock;
 import io.livemirror.pgwire.system.StatusMessage.Topic;
 import io.livemirror.sql.relation.TableStatistics;
@@ -19,7 +20,15 @@ public final class ClusterStatistics {
 
     private static final long MAX_WAIT_MILLIS = 100;
 
-    private record TableSize(long rowCount, long fileBytes) {}
+    private record TableSize(long rowCount, long fileBytes, Map<Integer, ColumnStatistics> columnRanges) {
+        static final TableSize EMPTY = new TableSize(0, 0, Map.of());
+
+        TableSize merge(TableSize other) {
+            Map<Integer, ColumnStatistics> ranges = new HashMap<>(columnRanges);
+            other.columnRanges.forEach((columnId, range) -> ranges.merge(columnId, range, ColumnStatistics::merge));
+            return new TableSize(rowCount + other.rowCount, fileBytes + other.fileBytes, ranges);
+        }
+    }
 
     private record Sample(long timeNanos, Map<Integer, TableSize> sizesByTableId) {}
 
@@ -37,7 +46,8 @@ public final class ClusterStatistics {
     }
 
     public TableStatistics getStatistics(int tableId) {
-        return new TableStatistics(getSize(tableId).rowCount, Map.of());
+        TableSize size = getSize(tableId);
+        return new TableStatistics(size.rowCount, size.columnRanges);
     }
 
     public long getFileBytes(int tableId) {
@@ -53,7 +63,7 @@ public final class ClusterStatistics {
                 started.join();
             }
         }
-        return sample.sizesByTableId.getOrDefault(tableId, new TableSize(0, 0));
+        return sample.sizesByTableId.getOrDefault(tableId, TableSize.EMPTY);
     }
 
     private synchronized CompletableFuture<Boolean> startRefresh(long nowNanos) {
@@ -72,9 +82,8 @@ public final class ClusterStatistics {
             replica.tables()
                     .forEach(table -> sizes.merge(
                             table.tableId(),
-                            new TableSize(table.liveRowCount(), table.fileBytes()),
-                            (sum, size) ->
-                                    new TableSize(sum.rowCount + size.rowCount, sum.fileBytes + size.fileBytes)));
+                            new TableSize(table.liveRowCount(), table.fileBytes(), table.columnRanges()),
+                            TableSize::merge));
         }
         sample = new Sample(clock.getMonotonicNanos(), sizes);
         return true;

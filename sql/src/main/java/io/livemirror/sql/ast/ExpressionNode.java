@@ -18,6 +18,9 @@ public sealed interface ExpressionNode {
 
     record Constant(ConstantKind kind, String text, int position) implements ExpressionNode {}
 
+    /** {@code INTERVAL 'text' firstField TO lastField}. With one field, the two are equal. */
+    record IntervalConstant(String text, String firstField, String lastField, int position) implements ExpressionNode {}
+
     /** {@code $number}, counted from 1. */
     record Parameter(int number, int position) implements ExpressionNode {}
 

@@ -31,6 +31,7 @@ final class ColumnNames {
                 ? name
                 : switch (node) {
                     case Cast cast -> cast.type().name();
+                    case ExpressionNode.IntervalConstant _ -> "interval";
                     case Case _ -> "case";
                     case Collate collate -> deriveName(collate.operand(), subqueryNames);
                     case Subscript subscript -> deriveName(subscript.operand(), subqueryNames);

@@ -102,6 +102,8 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     private Expression bindNode(ExpressionNode node) {
         return switch (node) {
             case Constant constant -> bindConstant(constant);
+            case ExpressionNode.IntervalConstant interval ->
+                ExpressionResolver.resolveInterval(interval.text(), interval.firstField(), interval.lastField());
             case Parameter parameter -> context.parameters.bindParameter(parameter.number() - 1);
             case ColumnName name -> scope.resolveColumn(name.parts()).getScalarValue();
             case Operator operator -> bindOperator(operator);
@@ -129,12 +131,10 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
                 ExpressionResolver.resolveSubscript(
                         bindExpression(subscript.operand()), bindExpression(subscript.index()));
             case Slice slice ->
-                ExpressionResolver.resolveFunction(
-                        "array_slice",
-                        List.of(
-                                bindExpression(slice.operand()),
-                                bindBound(slice.lower(), 1),
-                                bindBound(slice.upper(), Integer.MAX_VALUE)));
+                ExpressionResolver.resolveSlice(
+                        bindExpression(slice.operand()),
+                        bindBound(slice.lower(), 1),
+                        bindBound(slice.upper(), Integer.MAX_VALUE));
             case FieldSelection selection -> bindField(selection);
             case ValueKeyword keyword -> bindKeyword(keyword);
             case FunctionCall call -> new FunctionBinder(this).bindCall(call);
@@ -261,9 +261,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     }
 
     private Expression bindBound(@Nullable ExpressionNode node, int defaultIndex) {
-        return node == null
-                ? Literal.ofLong(DataType.INTEGER, defaultIndex)
-                : Coercions.coerceForAssignment(bindExpression(node), DataType.INTEGER);
+        return node == null ? Literal.ofLong(DataType.INTEGER, defaultIndex) : bindExpression(node);
     }
 
     private Expression bindField(FieldSelection selection) {

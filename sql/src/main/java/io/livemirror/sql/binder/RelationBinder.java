@@ -106,8 +106,9 @@ final class RelationBinder {
         try {
             BoundQuery query = new QueryBinder(context)
                     .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);
+            List<NamedColumn> columns = NamedColumn.renameColumns(view.name(), query.columns(), view.columnNames());
             return new BoundQuery(
-                    query.plan(), NamedColumn.renameColumns(view.name(), query.columns(), view.columnNames()));
+                    query.plan(), columns.subList(0, view.columnNames().size()));
         } catch (LivemirrorException exception) {
             // The error's own position is in the view's text, which the client does not have.
             throw new LivemirrorException(

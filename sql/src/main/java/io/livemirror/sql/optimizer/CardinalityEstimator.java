@@ -113,7 +113,9 @@ public final class CardinalityEstimator {
             ColumnReference column = scan.columns().get(index);
             ColumnEstimate estimate = ColumnEstimate.ofTableColumn(
                     column.type(),
-                    scan.statistics().columns().get(schema.columns().get(index).id()),
+                    scan.statistics()
+                            .columnRanges()
+                            .get(schema.columns().get(index).id()),
                     rowCount);
             // A key that repeats in every source has fewer values than the table has rows.
             double keyCount = primaryKey.size() == 1 ? estimate.getDistinctCount(rowCount) : rowCount;

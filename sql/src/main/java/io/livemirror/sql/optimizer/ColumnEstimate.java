@@ -1,9 +1,9 @@
 package io.livemirror.sql.optimizer;
 
+import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.execution.expression.Expression.ColumnReference;
-import io.livemirror.sql.relation.TableStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,27 +24,20 @@ record ColumnEstimate(
         return new ColumnEstimate(0, 1, 0, tableRowCount, List.of());
     }
 
-    static ColumnEstimate ofTableColumn(
-            DataType type, TableStatistics.@Nullable ColumnStatistics statistics, double rowCount) {
-        if (statistics == null
-                || statistics.minimum() > statistics.maximum()
+    /** Assumes that every value in the column's range occurs. */
+    static ColumnEstimate ofTableColumn(DataType type, @Nullable ColumnStatistics range, double rowCount) {
+        if (range == null
+                || range.minimum() > range.maximum()
                 || type.getPhysicalType() != PhysicalType.LONG
                 || type.kind().isFloatingPoint()) {
-            return new ColumnEstimate(
-                    statistics == null ? 0 : Math.min(rowCount, (double) statistics.distinctCount()),
-                    1,
-                    0,
-                    rowCount,
-                    List.of());
+            return ofUnknownValues(rowCount);
         }
-        double valueCount = statistics.distinctCount() > 0
-                ? statistics.distinctCount()
-                : (double) statistics.maximum() - (double) statistics.minimum() + 1;
+        double valueCount = (double) range.maximum() - (double) range.minimum() + 1;
         double divisor = Math.pow(10, type.scale());
         return new ColumnEstimate(
                 Math.min(rowCount, valueCount),
-                statistics.minimum() / divisor,
-                statistics.maximum() / divisor,
+                range.minimum() / divisor,
+                range.maximum() / divisor,
                 rowCount,
                 List.of());
     }

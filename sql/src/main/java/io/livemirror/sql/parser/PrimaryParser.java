@@ -222,20 +222,13 @@ final class PrimaryParser {
         int position = tokens.getPosition();
         String text = tokens.readString();
         if (type.name().equals("interval") && types.isAtIntervalField()) {
-            text = applyIntervalField(text.strip());
+            String firstField = tokens.readLabel();
+            String lastField = tokens.accept("to") ? types.readIntervalField() : firstField;
+            if (tokens.isAt("(")) {
+                throw tokens.createUnsupported("a precision on an interval field");
+            }
+            return new ExpressionNode.IntervalConstant(text, firstField, lastField, position);
         }
         return new Cast(new Constant(ConstantKind.STRING, text, position), type, type.position());
-    }
-
-    /** Rewrites {@code interval '3' month} as {@code '3 month'}. Other uses of a field restriction truncate the value. */
-    private String applyIntervalField(String text) {
-        String field = tokens.readToken().text();
-        if (!text.matches(field.equals("second") ? "[+-]?\\d+(\\.\\d+)?" : "[+-]?\\d+")
-                || tokens.isAt("to")
-                || tokens.isAt("(")) {
-            throw tokens.createUnsupported(
-                    "an interval field restriction on a value other than a number of that field");
-        }
-        return text + " " + field;
     }
 }

@@ -35,6 +35,13 @@ final class TypeParser {
         return tokens.peekToken().isAnyOf(INTERVAL_FIELDS);
     }
 
+    String readIntervalField() {
+        if (!isAtIntervalField()) {
+            throw tokens.createSyntaxError();
+        }
+        return tokens.readLabel();
+    }
+
     TypeName parseScalarType() {
         int position = tokens.getPosition();
         boolean isKeyword =

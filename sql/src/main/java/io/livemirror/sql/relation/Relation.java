@@ -19,7 +19,7 @@ public sealed interface Relation {
     /**
      * A view, which the planner expands.
      *
-     * @param columnNames replace the first names of the query's columns
+     * @param columnNames all the view's columns; its query has more if it uses {@code *} on a table that has grown
      */
     record View(String schemaName, String name, List<String> columnNames, String queryText) implements Relation {}
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.sql.parser.SqlParser;
+import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.List;
 import java.util.TreeSet;
@@ -50,7 +51,7 @@ class CachingQueryPlannerTest {
 
     @Test
     void reportsColumnsReadDirectlyAndThroughViews() {
-        catalog.addView("heavy", "SELECT parcel_id, status FROM parcel WHERE weight > 10");
+        catalog.addView("heavy", "SELECT parcel_id, status FROM parcel WHERE weight > 10", "parcel_id", "status");
         List<RelationRead> reads = catalog.planQuery(
                         "SELECT h.x, (SELECT 1 FROM orders ORDER BY channel) FROM heavy h (x), (SELECT * FROM region) r")
                 .reads();
@@ -64,12 +65,19 @@ class CachingQueryPlannerTest {
     }
 
     @Test
+    void omitsColumnsAddedAfterTheView() {
+        catalog.addView("regions", "SELECT * FROM region", "id");
+        assertThat(catalog.planQuery("TABLE regions").columns())
+                .containsExactly(new Relation.Column("id", DataType.INTEGER));
+    }
+
+    @Test
     void refusesViewsThatNestWithoutBound() {
         catalog.addView("cyclic", "SELECT * FROM cyclic");
         assertThatThrownBy(() -> catalog.planQuery("TABLE cyclic")).hasMessageContaining("infinite recursion");
-        catalog.addView("v0", "SELECT name FROM hub");
+        catalog.addView("v0", "SELECT name FROM hub", "name");
         for (int level = 1; level <= 40; level++) {
-            catalog.addView("v" + level, "TABLE v%1$d UNION ALL TABLE v%1$d".formatted(level - 1));
+            catalog.addView("v" + level, "TABLE v%1$d UNION ALL TABLE v%1$d".formatted(level - 1), "name");
         }
         assertThatThrownBy(() -> catalog.planQuery("TABLE v40")).hasMessageContaining("limit of 100000 columns");
     }

@@ -60,8 +60,8 @@ final class TestCatalog implements RelationLookup {
                         schema, table.shardKey().stream().map(names::indexOf).toList()));
     }
 
-    void addView(String name, String queryText) {
-        relations.put(name, new Relation.View("public", name, List.of(), queryText));
+    void addView(String name, String queryText, String... columnNames) {
+        relations.put(name, new Relation.View("public", name, List.of(columnNames), queryText));
     }
 
     void setRowCount(String tableName, long rowCount) {
