@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class StringInterner {
     /** The code of a null row. */
     public static final int NULL_CODE = -1;
+    /** A hash table of more slots exceeds the L2 cache, so its slots are loaded ahead of the probes. */
+    public static final int MIN_PREFETCH_SLOT_COUNT = 1 << 15;
 
     private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
@@ -19,6 +21,11 @@ public final class StringInterner {
     private Dictionary dictionary = new Dictionary(values, 0);
     /** Open addressing; a slot holds 32 hash bits above a code plus one, or 0. */
     private long[] slots = new long[32];
+    /** By code plus one: a string of under 8 bytes with its length and the sign bit, or else its length and start. */
+    private long[] descriptors = new long[slots.length / 2 + 1];
+    /** Keeps the compiler from removing the loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedBits;
 
     private @Nullable BytesVector translatedDictionary;
     /** For each entry of {@link #translatedDictionary}, its code plus one, or 0 if it has not been seen. */
@@ -33,13 +40,14 @@ public final class StringInterner {
     }
 
     public long getRetainedBytes() {
-        return values.data().length + 8L * values.starts().length + 8L * slots.length + 4L * translatedCodes.length;
+        return values.data().length + 8L * values.starts().length + 12L * slots.length + 4L * translatedCodes.length;
     }
 
     /** Returns the strings so far. Later strings do not modify the result, which is the same object until then. */
     public Dictionary getDictionary() {
         if (dictionary.size() != getSize()) {
-            dictionary = new Dictionary(values, getSize());
+            // Consumers cache per-entry results by the vector's identity, so each size needs its own.
+            dictionary = new Dictionary((BytesVector) entries.toVector(), getSize());
         }
         return dictionary;
     }
@@ -61,10 +69,27 @@ public final class StringInterner {
         }
         BytesVector bytes = (BytesVector) vector;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            codes[rowIndex] =
+                    (int) ByteArrays.hashBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
+        }
+        if (slots.length >= MIN_PREFETCH_SLOT_COUNT) {
+            prefetchEntries(codes, rowCount);
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             codes[rowIndex] = nulls != null && nulls[rowIndex]
                     ? NULL_CODE
-                    : internValue(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
+                    : findOrAddEntry(
+                            codes[rowIndex], bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
         }
+    }
+
+    /** Loads the likely entry of each hash in a loop without branches, in which the cache misses overlap. */
+    private void prefetchEntries(int[] hashes, int count) {
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            bits |= descriptors[(int) slots[hashes[index] & (slots.length - 1)]];
+        }
+        prefetchedBits = bits;
     }
 
     /** Hashes each entry of an input dictionary at most once, so that a row costs one array lookup. */
@@ -99,33 +124,51 @@ public final class StringInterner {
     }
 
     public int internValue(byte[] data, int start, int length) {
-        int hash = (int) ByteArrays.hashBytes(data, start, length);
+        return findOrAddEntry((int) ByteArrays.hashBytes(data, start, length), data, start, length);
+    }
+
+    private int findOrAddEntry(int hash, byte[] data, int start, int length) {
+        boolean isShort = length < Long.BYTES;
+        long inlineValue = isShort ? ByteArrays.getPartialLong(data, start, length) | (long) (length | 0x80) << 56 : 0;
         int slotIndex = hash & (slots.length - 1);
         for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
-            int code = (int) slot - 1;
-            if ((int) (slot >>> Integer.SIZE) == hash && equalsEntry(code, data, start, length)) {
-                return code;
+            if ((int) (slot >>> Integer.SIZE) == hash) {
+                long descriptor = descriptors[(int) slot];
+                if (isShort ? descriptor == inlineValue : equalsLongEntry(descriptor, data, start, length)) {
+                    return (int) slot - 1;
+                }
             }
             slotIndex = (slotIndex + 1) & (slots.length - 1);
         }
-        entries.appendBytes(data, start, length);
-        values = (BytesVector) entries.toVector();
-        slots[slotIndex] = (long) hash << Integer.SIZE | getSize();
-        if (getSize() * 2 > slots.length) {
-            slots = growSlots(slots);
-        }
-        return getSize() - 1;
+        return addEntry(
+                slotIndex,
+                hash,
+                isShort ? inlineValue : (long) length << Integer.SIZE | getDataSize(),
+                data,
+                start,
+                length);
     }
 
-    private boolean equalsEntry(int code, byte[] data, int start, int length) {
-        int entryStart = values.starts()[code];
-        if (values.lengths()[code] != length) {
-            return false;
+    private boolean equalsLongEntry(long descriptor, byte[] data, int start, int length) {
+        int entryStart = (int) descriptor;
+        return (int) (descriptor >> Integer.SIZE) == length
+                && Arrays.equals(values.data(), entryStart, entryStart + length, data, start, start + length);
+    }
+
+    private int addEntry(int slotIndex, int hash, long descriptor, byte[] data, int start, int length) {
+        int arrayVersion = entries.getArrayVersion();
+        entries.appendBytes(data, start, length);
+        if (entries.getArrayVersion() != arrayVersion) {
+            values = (BytesVector) entries.toVector();
         }
-        return length <= Long.BYTES
-                ? ByteArrays.getPartialLong(values.data(), entryStart, length)
-                        == ByteArrays.getPartialLong(data, start, length)
-                : Arrays.equals(values.data(), entryStart, entryStart + length, data, start, start + length);
+        int size = getSize();
+        slots[slotIndex] = (long) hash << Integer.SIZE | size;
+        descriptors[size] = descriptor;
+        if (size * 2 >= slots.length) {
+            slots = growSlots(slots);
+            descriptors = Arrays.copyOf(descriptors, slots.length / 2 + 1);
+        }
+        return size - 1;
     }
 
     /** Doubles a linear-probing table whose non-zero slots hold their hash in the upper 32 bits. */

@@ -19,8 +19,6 @@ final class GroupTable {
     private static final int MAX_DIRECT_LIMIT = 1 << 26;
     /** A direct index with this many elements per group takes about the memory of a hash table. */
     private static final int DIRECT_SLOTS_PER_GROUP = 8;
-    /** A hash table of more slots exceeds the L2 cache, so its slots are loaded ahead of the probes. */
-    private static final int MIN_PREFETCH_SLOT_COUNT = 1 << 15;
 
     private static final long NULL_SALT = 0x6A09E667F3BCC909L;
     /** Shared by a thread's tables, because the aggregate cache holds thousands of small ones. */
@@ -219,7 +217,7 @@ final class GroupTable {
         }
         long[] slots = hashSlots;
         int mask = slots.length - 1;
-        if (slots.length >= MIN_PREFETCH_SLOT_COUNT) {
+        if (slots.length >= StringInterner.MIN_PREFETCH_SLOT_COUNT) {
             long bits = 0;
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 bits |= slots[(int) hashes[rowIndex] & mask];

@@ -11,6 +11,7 @@ import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
+import io.livemirror.core.encoding.KernelWarmup;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.DirectoryObjectStore;
@@ -124,6 +125,7 @@ final class Node {
                 catalogs, host, sql, new NodeMetrics(catalogs, host, storage, queries, sql, config.memoryBytes()));
         // Stops first, while the ingest port can still redirect senders to the new leaders.
         addService(host::transferLeaderships);
+        Thread.ofPlatform().daemon().name("kernel-warmup").start(KernelWarmup::compileKernels);
     }
 
     private ObjectStore openObjectStore(DataDirectory directory) throws IOException {
