@@ -11,6 +11,7 @@ SELECT timestamptz '2027-01-06 10:00+00' AT TIME ZONE 'Asia/Tokyo', timestamp '2
 SELECT extract(year FROM date '2027-01-06'), substring('abcdef' FROM 2 FOR 3), substring('abcdef' FOR 2), position('c' IN 'abc'), trim(LEADING 'a' FROM 'aab'), trim(' a '), overlay('abc' PLACING 'X' FROM 2)
 SELECT 'abc' LIKE 'a%', 'a%' LIKE 'a!%' ESCAPE '!', 'ABC' NOT ILIKE 'a_c', 'abc' SIMILAR TO '(a|b)%', 'abc' OPERATOR(pg_catalog.~) '^a' COLLATE pg_catalog.default, 'a' LIKE ANY (ARRAY['b', 'a%'])
 SELECT make_interval(days => 2, hours => 3), make_interval(1, 2)
+SELECT 'a'::"char", 'a'::pg_catalog.char, pg_typeof('a'::"char")::text, pg_typeof('a'::char)::text
 SELECT 1 one, 2 AS from, 3 name, 4 value, 5 "select"
 SELECT 1 < 2 < 3
 SELECT 1 +

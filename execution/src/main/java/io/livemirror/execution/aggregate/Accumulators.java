@@ -108,7 +108,7 @@ public final class Accumulators {
             case BIT_AND -> new FoldAccumulator(resultType, (left, right) -> (Long) left & (Long) right);
             case BIT_OR -> new FoldAccumulator(resultType, (left, right) -> (Long) left | (Long) right);
             case BIT_XOR -> new FoldAccumulator(resultType, (left, right) -> (Long) left ^ (Long) right);
-            case ANY_VALUE -> new FoldAccumulator(resultType, (left, _) -> left);
+            case ANY_VALUE -> new AnyValueAccumulator(resultType);
             case APPROX_COUNT_DISTINCT ->
                 new SketchAccumulator(call.argumentTypes().getFirst());
             default ->

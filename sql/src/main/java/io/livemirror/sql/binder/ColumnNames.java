@@ -30,7 +30,7 @@ final class ColumnNames {
         return name != null
                 ? name
                 : switch (node) {
-                    case Cast cast -> cast.type().name();
+                    case Cast cast -> cast.type().name().replace("\"", "");
                     case ExpressionNode.IntervalConstant _ -> "interval";
                     case Case _ -> "case";
                     case Collate collate -> deriveName(collate.operand(), subqueryNames);

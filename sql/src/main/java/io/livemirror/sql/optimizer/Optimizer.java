@@ -21,6 +21,6 @@ public final class Optimizer {
         EagerAggregation aggregation = new EagerAggregation(allocator, estimator);
         plan = new JoinReorderer(estimator)
                 .reorderJoins(sourceCount == 1 ? plan : aggregation.deduplicateSubqueries(plan));
-        return aggregation.pushAggregates(plan);
+        return new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
     }
 }

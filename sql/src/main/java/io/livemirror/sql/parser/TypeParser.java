@@ -48,7 +48,8 @@ final class TypeParser {
                 tokens.isAtKind(Token.Kind.WORD) && !tokens.peekToken(1).is(".");
         String name = tokens.readQualifiedName().name();
         if (!isKeyword) {
-            return new TypeName(name, parseModifiers(), false, position);
+            // The keyword char means bpchar, but the identifier is the single-byte type.
+            return new TypeName(name.equals("char") ? "\"char\"" : name, parseModifiers(), false, position);
         }
         name = switch (name) {
             case "int", "integer" -> "int4";

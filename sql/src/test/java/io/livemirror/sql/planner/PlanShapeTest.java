@@ -96,6 +96,15 @@ class PlanShapeTest {
     }
 
     @Test
+    void groupsOnlyByKeysThatNoUniqueKeyDetermines() {
+        String query =
+                "SELECT h.name, r.name, count(*) FROM hub h JOIN region r USING (region_id) GROUP BY hub_id, 1, 2";
+        assertThat(catalog.explainQuery(query)).doesNotContain("any_value");
+        catalog.sourceCount = 1;
+        assertThat(catalog.explainQuery(query)).contains("Group Key: hub_id\n");
+    }
+
+    @Test
     void readsOnlyNamedSources() {
         assertThat(catalog.explainQuery("SELECT count(*) FROM parcel WHERE _source IN ('b', 'a')"))
                 .contains("Sources: a, b");
