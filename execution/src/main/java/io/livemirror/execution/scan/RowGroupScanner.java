@@ -27,7 +27,7 @@ import java.util.List;
  */
 public final class RowGroupScanner {
     /** The blocks whose visibility is copied at once, and between which the scan yields to the scheduler. */
-    static final int CHUNK_BLOCK_COUNT = 64;
+    private static final int CHUNK_BLOCK_COUNT = 64;
 
     private final OperatorContext context;
     private final List<DataType> columnTypes;

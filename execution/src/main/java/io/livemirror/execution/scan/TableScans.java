@@ -14,7 +14,9 @@ import java.util.List;
 
 /** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order. */
 public final class TableScans implements MorselSource {
-    private static final int MORSEL_ROW_COUNT = 4 * RowGroupScanner.CHUNK_BLOCK_COUNT * EncodedColumn.BLOCK_ROW_COUNT;
+    private static final int MORSELS_PER_THREAD = 4;
+    private static final int MIN_MORSEL_BLOCK_COUNT = 4;
+    private static final int MAX_MORSEL_BLOCK_COUNT = 128;
 
     private final TableScan scan;
     private final ScanFilter filter;
@@ -46,14 +48,23 @@ public final class TableScans implements MorselSource {
     private void listMorsels(List<PinnedSource> sources) {
         Batch keys = KeyLookups.findKeys(scan);
         int tableId = scan.table().id();
+        List<Morsel> rowGroups = new ArrayList<>();
+        long totalRowCount = 0;
         for (PinnedSource source : sources) {
             for (RowGroupView view : keys == null
                     ? source.pin().getRowGroups(tableId)
                     : source.pin().findRowGroups(tableId, keys)) {
-                int rowCount = view.getRowCount();
-                for (int fromRow = 0; fromRow < rowCount; fromRow += MORSEL_ROW_COUNT) {
-                    morsels.add(new Morsel(source, view, fromRow, Math.min(rowCount, fromRow + MORSEL_ROW_COUNT)));
-                }
+                rowGroups.add(new Morsel(source, view, 0, view.getRowCount()));
+                totalRowCount += view.getRowCount();
+            }
+        }
+        long blockCount = totalRowCount / EncodedColumn.BLOCK_ROW_COUNT / MORSELS_PER_THREAD / context.getParallelism();
+        int morselRowCount =
+                Math.clamp(blockCount, MIN_MORSEL_BLOCK_COUNT, MAX_MORSEL_BLOCK_COUNT) * EncodedColumn.BLOCK_ROW_COUNT;
+        for (Morsel rowGroup : rowGroups) {
+            for (int fromRow = 0; fromRow < rowGroup.toRow; fromRow += morselRowCount) {
+                morsels.add(new Morsel(
+                        rowGroup.source, rowGroup.view, fromRow, Math.min(rowGroup.toRow, fromRow + morselRowCount)));
             }
         }
     }
