@@ -10,14 +10,23 @@ import org.jspecify.annotations.Nullable;
 public final class FrontendMessage {
     private final char type;
     private final ByteBuffer payload;
+    private final @Nullable LivemirrorException refusal;
 
-    FrontendMessage(char type, byte[] payload) {
+    FrontendMessage(char type, byte[] payload, @Nullable LivemirrorException refusal) {
+        this.refusal = refusal;
         this.type = type;
         this.payload = ByteBuffer.wrap(payload);
     }
 
     public char getType() {
         return type;
+    }
+
+    /** Throws the reason for which the content was skipped, if it was. */
+    public void requireContent() {
+        if (refusal != null) {
+            throw refusal;
+        }
     }
 
     public char readCharacter() {

@@ -121,10 +121,8 @@ final class ClientConnection {
             responses.writeBackendKey(
                     session.getActivity().getProcessId(), session.getActivity().getSecretKey());
             handler.sendReadyForQuery();
-            FrontendMessage message = readMessage(socket, session);
-            while (message.getType() != 'X') {
-                handler.handleMessage(message);
-                message = readMessage(socket, session);
+            while (handler.handleMessage(readMessage(socket, session))) {
+                session.getMemory().finishRequest();
             }
         } finally {
             sessionPermits.release();
@@ -134,7 +132,8 @@ final class ClientConnection {
     private FrontendMessage readMessage(ClientSocket socket, Session session) throws IOException {
         int timeoutMillis = Math.clamp(Math.ceilDiv(session.getIdleTimeoutMicros(), 1000), 0, Integer.MAX_VALUE);
         try {
-            FrontendMessage message = socket.readMessage(MessageReader.MAX_MESSAGE_BYTES, timeoutMillis);
+            FrontendMessage message = socket.readMessage(
+                    MessageReader.MAX_MESSAGE_BYTES, timeoutMillis, session.getMemory()::reserveMessage);
             if (isTerminated) {
                 throw createTermination();
             }

@@ -10,6 +10,7 @@ import java.net.SocketTimeoutException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -69,11 +70,11 @@ final class ClientSocket {
     }
 
     /** Reads a message, and fails with {@link SocketTimeoutException} after {@code timeoutMillis} unless that is 0. */
-    FrontendMessage readMessage(int maxMessageBytes, int timeoutMillis) throws IOException {
+    FrontendMessage readMessage(int maxMessageBytes, int timeoutMillis, IntConsumer reserveMemory) throws IOException {
         inputLock.lock();
         try {
             socket.setSoTimeout(timeoutMillis);
-            return reader.readMessage(maxMessageBytes);
+            return reader.readMessage(maxMessageBytes, reserveMemory);
         } finally {
             inputLock.unlock();
         }

@@ -34,17 +34,21 @@ final class MessageHandler {
         this.responses = responses;
     }
 
-    /** Handles a message and reports its errors. An exception from here ends the connection. */
-    void handleMessage(FrontendMessage message) {
+    /** Handles a message and reports its errors. Returns false for Terminate; an exception also ends the connection. */
+    boolean handleMessage(FrontendMessage message) {
         char type = message.getType();
+        if (type == 'X') {
+            return false;
+        }
         if (MESSAGE_TYPES.indexOf(type) < 0) {
             throw new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) type);
         }
         if (isSkippingToSync && type != 'S') {
-            return;
+            return true;
         }
         boolean endsRequest = type == 'Q' || type == 'S' || type == 'F';
         try {
+            message.requireContent();
             dispatchMessage(message);
             isSkippingToSync = false;
         } catch (UncheckedIOException exception) {
@@ -65,6 +69,7 @@ final class MessageHandler {
         if (endsRequest) {
             sendReadyForQuery();
         }
+        return true;
     }
 
     void sendReadyForQuery() {

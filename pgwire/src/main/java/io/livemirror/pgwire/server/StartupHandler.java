@@ -148,7 +148,7 @@ final class StartupHandler {
     private FrontendMessage requestResponse(int code, String data) throws IOException {
         socket.getResponses().writeAuthentication(code, data.getBytes(StandardCharsets.UTF_8));
         socket.getResponses().flush();
-        FrontendMessage response = socket.readMessage(MessageReader.MAX_STARTUP_MESSAGE_BYTES, 0);
+        FrontendMessage response = socket.readMessage(MessageReader.MAX_STARTUP_MESSAGE_BYTES, 0, _ -> {});
         if (response.getType() != 'p') {
             throw new LivemirrorException(
                     SqlState.PROTOCOL_VIOLATION,

@@ -17,8 +17,21 @@ public record PreparedStatement(
         @Nullable ParsedStatement parsed,
         List<DataType> declaredTypes,
         List<DataType> parameterTypes,
-        @Nullable List<Column> columns) {
-    int getTextLength() {
-        return parsed == null ? 0 : parsed.text().length();
+        @Nullable List<Column> columns,
+        long retainedBytes) {
+    private static final int BYTES_PER_TYPE = 64;
+
+    PreparedStatement(
+            @Nullable ParsedStatement parsed,
+            List<DataType> declaredTypes,
+            List<DataType> parameterTypes,
+            @Nullable List<Column> columns) {
+        this(
+                parsed,
+                declaredTypes,
+                parameterTypes,
+                columns,
+                (parsed == null ? 0 : SessionMemory.estimateSyntaxTreeBytes(parsed.text()))
+                        + (long) BYTES_PER_TYPE * (parameterTypes.size() + (columns == null ? 0 : columns.size())));
     }
 }

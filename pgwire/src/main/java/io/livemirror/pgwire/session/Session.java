@@ -47,6 +47,10 @@ public final class Session implements AutoCloseable {
         return state.objects;
     }
 
+    public SessionMemory getMemory() {
+        return state.memory;
+    }
+
     public ZoneId getTimeZone() {
         return state.getTimeZone();
     }
@@ -82,7 +86,7 @@ public final class Session implements AutoCloseable {
     /** Runs the statements of {@code script} in one implicit transaction, and returns at most {@code maxRowCount} rows of each. */
     public void executeScript(String script, long maxRowCount) {
         state.objects.closeStatement("");
-        List<ParsedStatement> statements = SqlParser.parseScript(script);
+        List<ParsedStatement> statements = parseScript(script);
         if (statements.isEmpty()) {
             state.receiver.onEmptyQuery();
         }
@@ -105,7 +109,7 @@ public final class Session implements AutoCloseable {
 
     /** Parses and validates one statement. A type of {@link DataType#UNKNOWN}, or a missing one, is inferred. */
     public PreparedStatement prepareStatement(String sql, List<DataType> declaredTypes) {
-        List<ParsedStatement> statements = SqlParser.parseScript(sql);
+        List<ParsedStatement> statements = parseScript(sql);
         if (statements.size() > 1) {
             throw new LivemirrorException(
                     SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -154,7 +158,14 @@ public final class Session implements AutoCloseable {
     public void close() {
         transaction.rollBack();
         state.objects.closePortals(_ -> true);
+        state.objects.closeStatements();
+        state.memory.finishRequest();
         state.service.registry.removeSession(state.activity);
+    }
+
+    private List<ParsedStatement> parseScript(String sql) {
+        state.memory.reservePlanning(sql);
+        return SqlParser.parseScript(sql);
     }
 
     private PreparedStatement prepareParsed(ParsedStatement parsed, List<DataType> declaredTypes) {

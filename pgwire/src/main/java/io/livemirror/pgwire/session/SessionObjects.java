@@ -2,21 +2,27 @@ package io.livemirror.pgwire.session;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.expression.Literal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements and portals by name. The unnamed ones are replaced; others must be closed first. */
 public final class SessionObjects {
-    static final int MAX_STATEMENT_COUNT = 10_000;
-    static final int MAX_STATEMENT_CHARACTERS = 32 << 20;
-    static final int MAX_PORTAL_COUNT = 256;
+    private static final int ENTRY_BYTES = 512;
+    private static final int PARAMETER_BYTES = 64;
+    private static final int MAX_PORTAL_COUNT = 256;
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
-    private long statementCharacters;
+    private final SessionMemory memory;
     private long nextSequence;
+
+    SessionObjects(SessionMemory memory) {
+        this.memory = memory;
+    }
 
     public PreparedStatement getStatement(String name) {
         PreparedStatement statement = statements.get(name);
@@ -34,21 +40,14 @@ public final class SessionObjects {
             throw new LivemirrorException(
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
-        long characters = statementCharacters + name.length() + statement.getTextLength();
-        if (statements.size() == MAX_STATEMENT_COUNT || characters > MAX_STATEMENT_CHARACTERS) {
-            throw new LivemirrorException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a session can have at most %d prepared statements of %d characters in total"
-                            .formatted(MAX_STATEMENT_COUNT, MAX_STATEMENT_CHARACTERS));
-        }
+        memory.reserveBytes(estimateBytes(name, statement));
         statements.put(name, statement);
-        statementCharacters = characters;
     }
 
     public void closeStatement(String name) {
         PreparedStatement statement = statements.remove(name);
         if (statement != null) {
-            statementCharacters -= name.length() + statement.getTextLength();
+            memory.releaseBytes(estimateBytes(name, statement));
         }
     }
 
@@ -71,6 +70,7 @@ public final class SessionObjects {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can have at most " + MAX_PORTAL_COUNT + " open cursors");
         }
+        memory.reserveBytes(estimateBytes(name, portal));
         portal.sequence = allocateSequence();
         portals.put(name, portal);
     }
@@ -78,6 +78,7 @@ public final class SessionObjects {
     public void closePortal(String name) {
         Portal portal = portals.remove(name);
         if (portal != null) {
+            memory.releaseBytes(estimateBytes(name, portal));
             portal.close();
         }
     }
@@ -92,12 +93,26 @@ public final class SessionObjects {
     }
 
     void closeStatements() {
-        statements.clear();
-        statementCharacters = 0;
+        List.copyOf(statements.keySet()).forEach(this::closeStatement);
     }
 
     void closePortals(Predicate<Portal> predicate) {
-        portals.values().stream().filter(predicate).forEach(Portal::close);
-        portals.values().removeIf(predicate);
+        for (Map.Entry<String, Portal> entry : List.copyOf(portals.entrySet())) {
+            if (predicate.test(entry.getValue())) {
+                closePortal(entry.getKey());
+            }
+        }
+    }
+
+    private static long estimateBytes(String name, PreparedStatement statement) {
+        return ENTRY_BYTES + 2L * name.length() + statement.retainedBytes();
+    }
+
+    private static long estimateBytes(String name, Portal portal) {
+        long byteCount = estimateBytes(name, portal.statement);
+        for (Literal parameter : portal.parameters) {
+            byteCount += PARAMETER_BYTES + parameter.bytesValue().length;
+        }
+        return byteCount;
     }
 }

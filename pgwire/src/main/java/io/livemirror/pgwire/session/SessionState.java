@@ -21,7 +21,8 @@ final class SessionState {
     final SessionActivity activity;
     final ResultReceiver receiver;
     final SessionSettings settings = new SessionSettings();
-    final SessionObjects objects = new SessionObjects();
+    final SessionMemory memory;
+    final SessionObjects objects;
     final Transaction transaction;
 
     private final int sessionRoleId;
@@ -37,6 +38,8 @@ final class SessionState {
         this.activity = activity;
         this.receiver = receiver;
         this.sessionRoleId = role.id();
+        this.memory = new SessionMemory(service.memoryPool);
+        this.objects = new SessionObjects(memory);
         this.transaction = new Transaction(service, settings, objects, this::sendWarning);
         role.settings().forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
         initialSettings.forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));

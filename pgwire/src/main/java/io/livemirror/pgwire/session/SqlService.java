@@ -28,6 +28,8 @@ public final class SqlService implements AutoCloseable {
     final SqlEnvironment environment;
     final QueryPlanner planner = new CachingQueryPlanner();
     final MetadataCache metadataCache = new MetadataCache();
+    final SessionMemory.Pool memoryPool =
+            new SessionMemory.Pool(Runtime.getRuntime().maxMemory() / 8);
     final SessionRegistry registry;
     final SourceStatements sourceStatements;
     final StatusExchange statusExchange;

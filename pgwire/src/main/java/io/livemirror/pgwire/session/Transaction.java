@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * An error rolls an implicit transaction back and makes an explicit one FAILED.
  */
 final class Transaction {
-    static final int MAX_SAVEPOINT_COUNT = 10_000;
+    private static final int MAX_SAVEPOINT_COUNT = 2000;
 
     enum Status {
         NONE,

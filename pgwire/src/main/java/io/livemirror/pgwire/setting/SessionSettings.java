@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * transaction or savepoint saves them without copying. Query threads read them, and {@code set_config} changes them.
  */
 public final class SessionSettings {
-    private static final int MAX_VALUE_COUNT = 1000;
+    private static final int MAX_VALUE_COUNT = 200;
 
     /**
      * The values at one moment.

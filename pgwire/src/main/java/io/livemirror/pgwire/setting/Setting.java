@@ -9,7 +9,7 @@ import java.util.Locale;
 
 /** The definition of a run-time setting whose values have type {@code T}. */
 public final class Setting<T> {
-    private static final int MAX_VALUE_LENGTH = 65_536;
+    private static final int MAX_VALUE_LENGTH = 8192;
 
     /** How a setting is changed and reported. */
     enum Flag {

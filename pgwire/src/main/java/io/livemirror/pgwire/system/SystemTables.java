@@ -109,6 +109,7 @@ public final class SystemTables {
                         .setValue("source_name", source == null ? null : source.name())
                         .setValue("snapshot_timestamp", pin.timestampMicros())
                         .setValue("age_ms", pin.ageMicros() / 1e3)
+                        .setValue("retained_bytes", pin.retainedBytes())
                         .setValue("gateway_node_id", pin.gatewayNodeId())
                         .setValue("snapshot_id", pin.snapshotId()));
             }

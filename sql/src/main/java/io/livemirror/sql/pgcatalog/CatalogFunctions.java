@@ -7,6 +7,7 @@ import io.livemirror.core.type.ObjectIdentifier;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.FunctionProvider;
 import io.livemirror.execution.function.FunctionRegistry;
+import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.binder.ConstantBinder;
 import io.livemirror.sql.parser.SqlParser;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ public final class CatalogFunctions implements FunctionProvider {
         registerDefinitionFunctions(registry);
         registerSizeFunctions(registry);
         PrivilegeFunctions.registerFunctions(registry);
+        ControlFunctions.registerFunctions(registry);
     }
 
     /** Adds overloads that return null if any argument is null. */
@@ -82,21 +84,6 @@ public final class CatalogFunctions implements FunctionProvider {
                 registry,
                 (_, arguments) -> (Long) arguments.getFirst() == ServerRows.UTF8_ENCODING ? "UTF8" : "",
                 "pg_encoding_to_char(int4) name");
-        for (String name : List.of("pg_cancel_backend", "pg_terminate_backend")) {
-            registry.addSessionFunction(
-                    name + "(int4) bool",
-                    (context, arguments) -> arguments[0] instanceof Long processId
-                            ? context.getService(CatalogSession.class)
-                                    .signalSession(processId.intValue(), name.equals("pg_terminate_backend"))
-                            : null);
-        }
-        registry.addSessionFunction("set_config(text, text, bool) text", (context, arguments) -> {
-            if (!(arguments[0] instanceof String name)) {
-                throw new LivemirrorException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
-            }
-            return context.getService(CatalogSession.class)
-                    .changeSetting(name, (String) arguments[1], Objects.equals(arguments[2], true));
-        });
     }
 
     private static void registerNameFunctions(FunctionRegistry registry) {
@@ -239,7 +226,7 @@ public final class CatalogFunctions implements FunctionProvider {
         }
         return keyNumber < 0 || keyNumber > table.keyNumbers().size()
                 ? ""
-                : Identifiers.quoteName(
+                : PostgresNames.quoteIdentifier(
                         table.getKeyAttributes().get((int) keyNumber - 1).name());
     }
 

@@ -2,25 +2,18 @@ package io.livemirror.sql.pgcatalog;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.sql.parser.Keywords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Converts between names and their spelling in SQL. */
+/** Parses names that are given as text values. */
 final class Identifiers {
     private static final Pattern PART =
             Pattern.compile("\\G\\s*+(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*+(\\.?)");
     private static final Pattern UPPER_CASE_LETTER = Pattern.compile("[A-Z]");
 
     private Identifiers() {}
-
-    static String quoteName(String name) {
-        return name.matches("[a-z_][a-z0-9_]*") && !Keywords.isReserved(name)
-                ? name
-                : '"' + name.replace("\"", "\"\"") + '"';
-    }
 
     /** Splits a qualified name, as {@code parse_ident} does. Unless {@code isStrict}, other text may follow it. */
     static List<String> parseName(String text, boolean isStrict) {

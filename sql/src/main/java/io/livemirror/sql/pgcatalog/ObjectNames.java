@@ -3,6 +3,7 @@ package io.livemirror.sql.pgcatalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.function.PostgresNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,8 +39,8 @@ public final class ObjectNames {
             if (relation == null) {
                 return null;
             }
-            String name = Identifiers.quoteName(getClassName(relation, oid));
-            return isVisible(relation, oid) ? name : Identifiers.quoteName(relation.schemaName()) + "." + name;
+            String name = PostgresNames.quoteIdentifier(getClassName(relation, oid));
+            return isVisible(relation, oid) ? name : PostgresNames.quoteIdentifier(relation.schemaName()) + "." + name;
         }
         List<String> names = switch (kind) {
             case REGNAMESPACE -> metadata.getSchemaNames();
@@ -48,7 +49,7 @@ public final class ObjectNames {
             default -> List.copyOf(TypeRows.FUNCTION_OIDS.keySet());
         };
         return names.stream()
-                .map(Identifiers::quoteName)
+                .map(PostgresNames::quoteIdentifier)
                 .filter(name -> Objects.equals(findOid(kind, name), oid))
                 .findFirst()
                 .orElse(null);

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.FunctionRegistry;
+import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata.Role;
 import io.livemirror.sql.pgcatalog.RelationMetadata.Attribute;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ final class PrivilegeFunctions {
         });
         addChecks(registry, "has_schema_privilege", objectTypes, 1, (session, role, objects, privileges) -> {
             if (objects.getFirst() instanceof String name) {
-                new ObjectNames(session).resolveOid(TypeKind.REGNAMESPACE, Identifiers.quoteName(name));
+                new ObjectNames(session).resolveOid(TypeKind.REGNAMESPACE, PostgresNames.quoteIdentifier(name));
             }
             return role.isSuperuser() || privileges.contains("usage");
         });

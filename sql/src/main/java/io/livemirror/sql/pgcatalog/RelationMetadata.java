@@ -1,6 +1,7 @@
 package io.livemirror.sql.pgcatalog;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.execution.function.PostgresNames;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public record RelationMetadata(
             }
             return type.kind().getCategory() == 'N' && defaultText.matches("\\d+(\\.\\d+)?")
                     ? defaultText
-                    : "'" + defaultText.replace("'", "''") + "'::" + TypeRows.formatType(type.removeModifiers());
+                    : PostgresNames.quoteLiteral(defaultText) + "::" + TypeRows.formatType(type.removeModifiers());
         }
     }
 
@@ -68,16 +69,16 @@ public record RelationMetadata(
 
     String formatKeyColumns() {
         return getKeyAttributes().stream()
-                .map(attribute -> Identifiers.quoteName(attribute.name))
+                .map(attribute -> PostgresNames.quoteIdentifier(attribute.name))
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 
     String formatIndexDefinition() {
         return "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
                 .formatted(
-                        Identifiers.quoteName(getKeyName()),
-                        Identifiers.quoteName(schemaName),
-                        Identifiers.quoteName(name),
+                        PostgresNames.quoteIdentifier(getKeyName()),
+                        PostgresNames.quoteIdentifier(schemaName),
+                        PostgresNames.quoteIdentifier(name),
                         formatKeyColumns());
     }
 }

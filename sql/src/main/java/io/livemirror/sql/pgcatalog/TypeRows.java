@@ -33,6 +33,7 @@ final class TypeRows {
             rows.add(describeType(type, kind.getCatalogName(), ownerOid)
                     .setValue("typtype", kind == TypeKind.UNKNOWN ? "p" : "b")
                     .setValue("typispreferred", PREFERRED_KINDS.contains(kind))
+                    .setValue("typelem", kind == TypeKind.NAME ? TypeKind.INTERNAL_CHAR.getOid() : 0)
                     .setValue("typarray", kind.getArrayOid()));
             if (kind.getArrayOid() != 0) {
                 rows.add(describeType(DataType.ofArray(type), "_" + kind.getCatalogName(), ownerOid)

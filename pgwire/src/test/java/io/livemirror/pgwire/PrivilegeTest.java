@@ -1,0 +1,157 @@
+package io.livemirror.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.catalog.Catalog;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The separate rights to read, to ingest and to administer. */
+class PrivilegeTest extends ServerTestBase {
+    private static final String DENIED = "42501";
+
+    private WireClient analyst;
+
+    @BeforeEach
+    void connectAnalyst() throws IOException {
+        client.queryRows("CREATE TABLE parcel (id bigint PRIMARY KEY, status text, address text); CREATE USER analyst");
+        analyst = server.connect("analyst");
+    }
+
+    @AfterEach
+    void disconnectAnalyst() throws IOException {
+        analyst.close();
+    }
+
+    @Test
+    void everyWayToReadATableNeedsAGrant() throws IOException {
+        List<String> statements = List.of(
+                "SELECT count(*) FROM parcel",
+                "SELECT 1 FROM parcel WHERE false",
+                "SELECT EXISTS (SELECT FROM parcel)",
+                "WITH p AS (TABLE parcel) SELECT * FROM p",
+                "EXPLAIN SELECT * FROM parcel",
+                "COPY parcel TO STDOUT",
+                "DECLARE c CURSOR WITH HOLD FOR TABLE parcel");
+        for (String statement : statements) {
+            // The superuser's run puts the plan in the cache that all sessions share.
+            client.queryRows(statement);
+            assertThat(analyst.queryError(statement)).startsWith(DENIED);
+        }
+        client.queryRows("GRANT SELECT ON ALL TABLES IN SCHEMA public TO analyst");
+        for (String statement : statements) {
+            analyst.queryRows(statement);
+        }
+    }
+
+    @Test
+    void columnGrantCoversNoOtherColumnInAnyClause() throws IOException {
+        client.queryRows("GRANT SELECT (id, status) ON parcel TO analyst");
+        analyst.queryRows("SELECT _source, status, count(*) FROM parcel WHERE id > 0 GROUP BY 1, 2");
+        for (String statement : List.of(
+                "SELECT * FROM parcel",
+                "SELECT id FROM parcel WHERE address LIKE 'a%'",
+                "SELECT id FROM parcel ORDER BY address",
+                "SELECT count(*) FROM parcel GROUP BY address",
+                "SELECT rank() OVER (ORDER BY address) FROM parcel",
+                "SELECT a.id FROM parcel a JOIN parcel b USING (address)",
+                "SELECT a.id FROM parcel a NATURAL JOIN parcel b",
+                "SELECT c FROM parcel p (a, b, c)",
+                "SELECT id FROM parcel p WHERE EXISTS (SELECT 1 WHERE p.address = 'x')",
+                "SELECT id FROM (SELECT * FROM parcel) p")) {
+            assertThat(analyst.queryError(statement))
+                    .as(statement)
+                    .isEqualTo(DENIED + " permission denied for column address of table parcel");
+        }
+        assertThat(analyst.queryError("SELECT to_jsonb(p) FROM parcel p")).matches("(42501|0A000) .*");
+        assertThat(analyst.queryRows(
+                        "SELECT column_name FROM information_schema.columns WHERE table_name = 'parcel' ORDER BY 1"))
+                .containsExactly("id", "status");
+    }
+
+    @Test
+    void columnGrantFollowsTheColumnAndNotItsName() throws IOException {
+        client.queryRows("GRANT SELECT (status) ON parcel TO analyst");
+        client.queryRows("ALTER TABLE parcel RENAME status TO state; ALTER TABLE parcel RENAME address TO status");
+        analyst.queryRows("SELECT state FROM parcel");
+        assertThat(analyst.queryError("SELECT status FROM parcel")).startsWith(DENIED);
+    }
+
+    @Test
+    void viewGrantDoesNotOpenItsTable() throws IOException {
+        client.queryRows("CREATE VIEW addresses AS SELECT address FROM parcel");
+        assertThat(analyst.queryError("TABLE addresses")).startsWith(DENIED);
+        client.queryRows("GRANT SELECT ON addresses TO analyst");
+        analyst.queryRows("TABLE addresses");
+        assertThat(analyst.queryError("SELECT p.address FROM addresses, parcel p"))
+                .startsWith(DENIED);
+    }
+
+    @Test
+    void revokeAndDropRoleAffectOpenSessions() throws IOException {
+        client.queryRows("GRANT SELECT ON parcel TO analyst");
+        analyst.queryRows("PREPARE p AS TABLE parcel; BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE p");
+        client.queryRows("REVOKE SELECT ON parcel FROM analyst");
+        assertThat(analyst.queryError("EXECUTE p")).startsWith(DENIED);
+        client.queryRows("DROP ROLE analyst; CREATE USER analyst SUPERUSER");
+        assertThat(analyst.queryError("ROLLBACK; EXECUTE p")).startsWith("28000");
+    }
+
+    @Test
+    void onlyASuperuserAdministers() throws IOException {
+        for (String statement : List.of(
+                "CREATE TABLE t (id int PRIMARY KEY)",
+                "CREATE VIEW v AS SELECT 1",
+                "DROP TABLE parcel",
+                "CREATE SOURCE s",
+                "GRANT SELECT ON parcel TO analyst",
+                "ALTER ROLE analyst SUPERUSER",
+                "ALTER ROLE livemirror PASSWORD 'mine'",
+                "ALTER ROLE livemirror SET search_path = x",
+                "SET ROLE livemirror",
+                "SELECT set_config('role', 'livemirror', false)",
+                "SELECT pg_terminate_backend(" + client.getProcessId() + ")")) {
+            assertThat(analyst.queryError(statement)).as(statement).startsWith(DENIED);
+        }
+        try (WireClient impostor = server.connect("analyst", "options", "-c role=livemirror")) {
+            assertThat(impostor.getStartupReplies().getLast()).startsWith("E " + DENIED);
+        }
+        analyst.queryRows("ALTER ROLE analyst SET max_staleness = '1s'; ALTER ROLE analyst PASSWORD 'new'");
+        assertThat(client.queryError("SET ROLE analyst; TABLE parcel")).startsWith(DENIED);
+    }
+
+    @Test
+    void ingestGrantIsSeparateFromReading() throws IOException {
+        client.queryRows("CREATE SOURCE a; CREATE SOURCE b; GRANT INGEST ON SOURCE a TO analyst");
+        Catalog catalog = server.getCatalogService().getCatalog();
+        assertThat(catalog.findRole("analyst").canIngest(catalog.findSource("a").id()))
+                .isTrue();
+        assertThat(catalog.findRole("analyst").canIngest(catalog.findSource("b").id()))
+                .isFalse();
+        assertThat(analyst.queryError("TABLE parcel")).startsWith(DENIED);
+        client.queryRows("DROP SOURCE a");
+        assertThat(server.getCatalogService().getCatalog().findRole("analyst").grants())
+                .isEmpty();
+    }
+
+    @Test
+    void lastSuperuserCannotBeRemoved() throws IOException {
+        assertThat(client.queryError("ALTER ROLE livemirror NOSUPERUSER")).startsWith("55006");
+        assertThat(client.queryError("ALTER ROLE livemirror NOLOGIN")).startsWith("55006");
+        assertThat(client.queryError("DROP ROLE livemirror")).startsWith("55006");
+    }
+
+    @Test
+    void queryTextIsHiddenFromOtherRoles() throws Exception {
+        try (WireClient administrator = server.connect()) {
+            startLongQuery(administrator);
+            assertThat(analyst.queryRows("SELECT query FROM system.queries WHERE role_name = 'livemirror'"))
+                    .containsExactly("<insufficient privilege>");
+            assertThat(analyst.queryRows("SELECT DISTINCT query FROM pg_stat_activity WHERE usename = 'livemirror'"))
+                    .containsExactly("<insufficient privilege>");
+        }
+    }
+}

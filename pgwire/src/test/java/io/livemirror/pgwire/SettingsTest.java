@@ -1,0 +1,73 @@
+package io.livemirror.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The ways to set a setting, their precedence and their transactional scope. */
+class SettingsTest extends ServerTestBase {
+    @Test
+    void valuesAreNormalized() throws IOException {
+        Map<String, String> expectedValues = Map.of(
+                "max_staleness = 50", "50ms",
+                "max_staleness = '0.5 S'", "500ms",
+                "max_staleness = '120 seconds'", "2min",
+                "max_staleness = 0", "0",
+                "max_staleness = off", "off",
+                "min_snapshot_timestamp = 1799229600000123", "2027-01-06 10:00:00.000123+00",
+                "min_snapshot_timestamp = '2027-01-06T12:00:00+02'", "2027-01-06 10:00:00+00",
+                "snapshot_sources = ' a,b '", "a, b",
+                "aggregate_cache = false", "off",
+                "query_memory_limit = '2048kB'", "2MB");
+        for (Map.Entry<String, String> entry : expectedValues.entrySet()) {
+            String name = entry.getKey().substring(0, entry.getKey().indexOf(' '));
+            assertThat(client.queryRows("SET " + entry.getKey() + "; SHOW " + name))
+                    .containsExactly(entry.getValue());
+        }
+    }
+
+    @Test
+    void invalidValuesNameTheSetting() throws IOException {
+        assertThat(client.queryError("SET max_staleness = '-1ms'"))
+                .startsWith("22023")
+                .contains("max_staleness", "-1ms");
+        assertThat(client.queryError("SELECT /*+ max_staleness(fast) */ 1"))
+                .startsWith("22023")
+                .contains("fast");
+        assertThat(client.queryError("SET max_stale = 1")).startsWith("42704").contains("max_stale");
+        assertThat(client.queryError("SET server_version = 1")).startsWith("55P02");
+        assertThat(client.queryError("SET DateStyle = 'German'")).startsWith("0A000");
+        assertThat(client.queryError("ALTER ROLE livemirror SET staleness_wait = 'long'"))
+                .startsWith("22023");
+    }
+
+    @Test
+    void connectionOptionsOverrideTheRoleAndResetReturnsToThem() throws IOException {
+        client.queryRows(
+                "ALTER ROLE livemirror SET max_staleness = '1s'; ALTER ROLE livemirror SET staleness_wait = '2s'");
+        try (WireClient session =
+                server.connect("livemirror", "options", "-c max_staleness=50ms --snapshot-sources=a,\\ b")) {
+            String show = "SHOW max_staleness; SHOW staleness_wait; SHOW snapshot_sources";
+            assertThat(session.queryRows(show)).containsExactly("50ms", "2s", "a, b");
+            session.queryRows("SET max_staleness = off; SET staleness_wait = 0; SET snapshot_sources = ''");
+            assertThat(session.queryRows("RESET ALL; " + show)).containsExactly("50ms", "2s", "a, b");
+        }
+    }
+
+    @Test
+    void localValuesEndWithTheTransaction() throws IOException {
+        assertThat(client.queryRows("BEGIN; SET max_staleness = 1; SET LOCAL max_staleness = 2; SHOW max_staleness"))
+                .containsExactly("2ms");
+        assertThat(client.queryRows("COMMIT; SHOW max_staleness")).containsExactly("1ms");
+        client.queryError("SET max_staleness = 3; SELECT 1 / 0");
+        assertThat(client.queryRows("SELECT current_setting('max_staleness')")).containsExactly("1ms");
+    }
+
+    @Test
+    void changesAndTheirRollbackAreReported() throws IOException {
+        assertThat(client.runQuery("BEGIN; SET TIME ZONE 'europe/berlin'")).contains("S TimeZone=Europe/Berlin");
+        assertThat(client.runQuery("ROLLBACK")).containsExactly("C ROLLBACK", "S TimeZone=UTC", "Z I");
+    }
+}

@@ -1,0 +1,119 @@
+package io.livemirror.pgwire;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.query.QueryService;
+import io.livemirror.cluster.query.QueryServiceOptions;
+import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.cluster.source.SourceHostOptions;
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.time.Clock;
+import io.livemirror.objectstore.DirectoryObjectStore;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.pgwire.ddl.PostgresSourceConnector;
+import io.livemirror.pgwire.server.PgwireOptions;
+import io.livemirror.pgwire.server.PgwireServer;
+import io.livemirror.pgwire.session.SqlEnvironment;
+import io.livemirror.pgwire.session.SqlService;
+import io.livemirror.pgwire.system.NodeResources;
+import io.livemirror.protocol.transport.PeerSettings;
+import io.livemirror.protocol.transport.TcpTransport;
+import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.engine.LocalStorageEngine;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.agrona.CloseHelper;
+
+/** The production components of a one-node cluster, in the test's process. */
+final class TestServer implements AutoCloseable {
+    static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private static final long MEMORY_BYTES = 256 << 20;
+
+    private final Deque<AutoCloseable> services = new ArrayDeque<>();
+    private final CatalogService catalogService;
+    private final SqlService sqlService;
+    private final int port;
+
+    TestServer(Path directory) throws IOException {
+        this(directory, null);
+    }
+
+    TestServer(Path directory, PostgresSourceConnector connector) throws IOException {
+        ObjectStore objectStore = new DirectoryObjectStore(directory.resolve("objects"));
+        catalogService = new CatalogService(objectStore);
+        catalogService.update(editor -> editor.putNode(new NodeDefinition(1, "127.0.0.1", 1, 2, 3, 4, "", false)));
+        TcpTransport transport =
+                addService(new TcpTransport(new PeerSettings("test", 1, ANY_PORT, _ -> null, null, null), 1));
+        StorageEngine storage = new LocalStorageEngine(
+                StorageConfiguration.createDefault(directory.resolve("storage"), MEMORY_BYTES),
+                Disk.LOCAL,
+                objectStore,
+                Clock.SYSTEM,
+                Thread::startVirtualThread);
+        SourceHost host = addService(SourceHost.start(
+                SourceHostOptions.createDefault(directory.resolve("log")),
+                transport,
+                catalogService,
+                storage,
+                Throwable::printStackTrace));
+        QueryService queries = addService(QueryService.start(
+                QueryServiceOptions.createDefault(directory.resolve("spill"), MEMORY_BYTES),
+                transport,
+                host.getWatermarks(),
+                host));
+        NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
+        sqlService = addService(new SqlService(new SqlEnvironment(
+                catalogService, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));
+        port = addListener(new PgwireOptions(ANY_PORT, null, false));
+    }
+
+    /** Starts another listener for the same node, and returns its port. */
+    int addListener(PgwireOptions options) throws IOException {
+        return addService(new PgwireServer(sqlService, options)).getPort();
+    }
+
+    int getPort() {
+        return port;
+    }
+
+    SqlService getSqlService() {
+        return sqlService;
+    }
+
+    CatalogService getCatalogService() {
+        return catalogService;
+    }
+
+    WireClient connect() throws IOException {
+        return connect("livemirror");
+    }
+
+    WireClient connect(String roleName, String... parameters) throws IOException {
+        WireClient client = new WireClient(port);
+        client.startSession(roleName, parameters);
+        return client;
+    }
+
+    static Connection connectJdbc(int port, String parameters) throws SQLException {
+        return DriverManager.getConnection("jdbc:postgresql://localhost:%d/livemirror?%s".formatted(port, parameters));
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(services);
+    }
+
+    private <T extends AutoCloseable> T addService(T service) {
+        services.addFirst(service);
+        return service;
+    }
+}

@@ -1,0 +1,59 @@
+package io.livemirror.sql.pgcatalog;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.function.FunctionRegistry;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that act on sessions. Those that wait give up their scheduler slot meanwhile. */
+final class ControlFunctions {
+    private ControlFunctions() {}
+
+    static void registerFunctions(FunctionRegistry registry) {
+        registry.addVolatileSessionFunction("set_config(text, text, bool) text", ControlFunctions::changeSetting);
+        registry.addVolatileSessionFunction(
+                "pg_sleep(float8) text",
+                (context, arguments) -> arguments[0] instanceof Double seconds ? sleepSeconds(context, seconds) : null);
+        for (boolean terminatesSession : List.of(false, true)) {
+            registry.addVolatileSessionFunction(
+                    (terminatesSession ? "pg_terminate_backend" : "pg_cancel_backend") + "(int4) bool",
+                    (context, arguments) -> arguments[0] instanceof Long processId
+                            ? signalSession(context, processId.intValue(), terminatesSession)
+                            : null);
+        }
+    }
+
+    private static String changeSetting(EvaluationContext context, @Nullable Object[] arguments) {
+        if (!(arguments[0] instanceof String name)) {
+            throw new LivemirrorException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+        }
+        return context.getService(CatalogSession.class)
+                .changeSetting(name, (String) arguments[1], Objects.equals(arguments[2], true));
+    }
+
+    private static boolean signalSession(EvaluationContext context, int processId, boolean terminatesSession) {
+        CatalogSession session = context.getService(CatalogSession.class);
+        return context.getService(QueryTask.class)
+                .callBlocking(() -> session.signalSession(processId, terminatesSession));
+    }
+
+    /** Returns the text of PostgreSQL's void value. */
+    private static String sleepSeconds(EvaluationContext context, double seconds) {
+        QueryTask task = context.getService(QueryTask.class);
+        CompletableFuture<Boolean> timer =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, (long) (seconds * 1e9), TimeUnit.NANOSECONDS);
+        var _ = timer.thenRun(task::signalWaiters);
+        try {
+            task.waitUntil(timer::isDone);
+        } finally {
+            timer.cancel(false);
+        }
+        return "";
+    }
+}
