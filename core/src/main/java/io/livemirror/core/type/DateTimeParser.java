@@ -133,7 +133,7 @@ final class DateTimeParser {
 
     private void readOffset(Matcher token) {
 
-        long hour = parseField(token.group("offset"));
+        long hour = token.group("offset").length() > 8 ? Integer.MAX_VALUE : parseField(token.group("offset"));
         long minute = parseField(token.group("offsetMinute"));
         long second = parseField(token.group("offsetSecond"));
         if (token.group("offsetMinute") == null && token.group("offset").length() > 2) {

@@ -1,7 +1,13 @@
 package io.livemirror.core.type;
 
 import io.livemirror.core.error.LivemirrorException;
-import java.nio.ByteBuffer;
+import io.livemirror.core.vector.BytesVector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A value of PostgreSQL's interval type. {@link #compareTo} is the SQL order, in which a month is 30 days. */
 public record Interval(int months, int days, long micros) implements Comparable<Interval> {
@@ -11,6 +17,7 @@ public record Interval(int months, int days, long micros) implements Comparable<
     public static final Interval POSITIVE_INFINITY = new Interval(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
     public static final Interval NEGATIVE_INFINITY = new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE);
 
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final double SECONDS_PER_DAY = 86400;
 
     /** Returns a finite interval, or fails if a field is out of range. */
@@ -27,8 +34,9 @@ public record Interval(int months, int days, long micros) implements Comparable<
     }
 
     public static Interval fromBytes(byte[] data, int start, int length) {
-        ByteBuffer buffer = ByteBuffer.wrap(data, start, length);
-        return new Interval(buffer.getInt(start + 12), buffer.getInt(start + 8), buffer.getLong(start));
+        Objects.checkFromIndexSize(0, BYTES, length);
+        long daysAndMonths = (long) LONGS.get(data, start + Long.BYTES);
+        return new Interval((int) daysAndMonths, (int) (daysAndMonths >> Integer.SIZE), (long) LONGS.get(data, start));
     }
 
     public static LivemirrorException createOutOfRange() {
@@ -36,11 +44,29 @@ public record Interval(int months, int days, long micros) implements Comparable<
     }
 
     public byte[] toBytes() {
-        return ByteBuffer.allocate(BYTES)
-                .putLong(micros)
-                .putInt(days)
-                .putInt(months)
-                .array();
+        byte[] bytes = new byte[BYTES];
+        writeBytes(bytes, 0);
+        return bytes;
+    }
+
+    public void writeBytes(byte[] data, int start) {
+        LONGS.set(data, start, micros);
+        LONGS.set(data, start + Long.BYTES, (long) days << Integer.SIZE | Integer.toUnsignedLong(months));
+    }
+
+    /** Writes the {@link #BYTES} bytes whose unsigned order is the SQL order. */
+    void writeKey(byte[] data, int start) {
+        LONGS.set(data, start, getSpanDays() ^ Long.MIN_VALUE);
+        LONGS.set(data, start + Long.BYTES, getSpanMicrosOfDay());
+    }
+
+    /** Returns a vector of {@code rowCount} intervals or keys, whose bytes are zero until they are written. */
+    public static BytesVector allocateVector(int rowCount, boolean @Nullable [] nulls) {
+        int[] starts = new int[rowCount];
+        int[] lengths = new int[rowCount];
+        Arrays.setAll(starts, rowIndex -> rowIndex * BYTES);
+        Arrays.fill(lengths, BYTES);
+        return new BytesVector(new byte[rowCount * BYTES], starts, lengths, nulls);
     }
 
     public boolean isInfinite() {

@@ -2,8 +2,10 @@ package io.livemirror.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -56,11 +58,11 @@ public final class ValueOrder {
             case String text -> Values.toBytes(type.kind() == TypeKind.CHAR ? TypeModifiers.removePadding(text) : text);
             case byte[] bytes -> bytes;
             case Numeric numeric -> encodeNumeric(numeric);
-            case Interval interval ->
-                ByteBuffer.allocate(Interval.BYTES)
-                        .putLong(interval.getSpanDays() ^ Long.MIN_VALUE)
-                        .putLong(interval.getSpanMicrosOfDay())
-                        .array();
+            case Interval interval -> {
+                byte[] key = new byte[Interval.BYTES];
+                interval.writeKey(key, 0);
+                yield key;
+            }
             case JsonValue json -> encodeJson(json);
             case ObjectIdentifier identifier -> Values.toBytes(identifier.oid());
             case List<?> elements -> encodeArray(type.getElementType(), elements);
@@ -78,6 +80,9 @@ public final class ValueOrder {
             }
             return new LongVector(keys, vector.nulls());
         }
+        if (type.kind() == TypeKind.INTERVAL) {
+            return toIntervalKeys(Vectors.toBytes(vector, rowCount), rowCount);
+        }
         boolean isIdentity = isIdentity(type);
         if (isIdentity
                 && (type.kind() != TypeKind.NUMERIC
@@ -92,6 +97,17 @@ public final class ValueOrder {
         return isIdentity
                 ? Values.createVector(type, keys, rowCount)
                 : Values.createBytesVector(keys, rowCount, vector.nulls());
+    }
+
+    private static BytesVector toIntervalKeys(BytesVector intervals, int rowCount) {
+        BytesVector keys = Interval.allocateVector(rowCount, intervals.nulls());
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (!intervals.isNull(rowIndex)) {
+                Interval.fromBytes(intervals.data(), intervals.starts()[rowIndex], Interval.BYTES)
+                        .writeKey(keys.data(), rowIndex * Interval.BYTES);
+            }
+        }
+        return keys;
     }
 
     /** Compares two rows that are not null. */

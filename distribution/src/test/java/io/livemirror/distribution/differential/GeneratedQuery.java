@@ -14,12 +14,15 @@ import java.util.SplittableRandom;
 record GeneratedQuery(String sql, String timeZone, boolean isOrdered, boolean hasExactScale, boolean hasOneErrorSite) {
     private static final List<String> TIME_ZONES = List.of("UTC", "UTC", "America/New_York", "Asia/Kolkata");
 
-    /** Returns the query for {@code seed}. Half of all queries are relational. */
+    /** Returns the query for {@code seed}. Half are relational, a tenth compare edge cases, and the rest are scalar. */
     static GeneratedQuery generateQuery(long seed) {
         Random random = new Random(new SplittableRandom(seed).nextLong());
         String timeZone = TIME_ZONES.get(random.nextInt(TIME_ZONES.size()));
         if (random.nextBoolean()) {
             return new RelationalGenerator(random).generateStatement(timeZone);
+        }
+        if (random.nextInt(5) == 0) {
+            return new GeneratedQuery(new EdgeCaseGenerator(random).generateStatement(), timeZone, false, true, false);
         }
         boolean isMistyped = random.nextInt(4) == 0;
         ExpressionGenerator generator = new ExpressionGenerator(

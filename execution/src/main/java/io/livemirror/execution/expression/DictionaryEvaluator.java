@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -106,20 +107,8 @@ final class DictionaryEvaluator implements Evaluator {
 
     private ColumnVector evaluateEntries(BytesVector entries) {
         int count = dictionarySize + 1;
-        boolean[] nulls = new boolean[count];
-        nulls[dictionarySize] = true;
-        int[] starts = Arrays.copyOf(entries.starts(), count);
-        int[] lengths = Arrays.copyOf(entries.lengths(), count);
-        starts[dictionarySize] = 0;
-        lengths[dictionarySize] = 0;
-        if (!column.type().kind().isString()
-                && column.type().kind() != TypeKind.BYTEA
-                && column.type().kind() != TypeKind.ARRAY) {
-            // No value of these types is empty; storage adds such an entry for null rows to refer to.
-            IntStream.range(0, count).filter(index -> lengths[index] == 0).forEach(index -> nulls[index] = true);
-        }
-        ColumnVector results = evaluator.evaluate(
-                new Batch(new ColumnVector[] {new BytesVector(entries.data(), starts, lengths, nulls)}, count));
+        BytesVector values = Values.readDictionaryEntries(column.type(), entries, dictionarySize);
+        ColumnVector results = evaluator.evaluate(new Batch(new ColumnVector[] {values}, count));
         if (results instanceof BytesVector bytes && resultType.kind() != TypeKind.NUMERIC) {
             // Selecting from these results keeps the output dictionary-encoded.
             return new DictionaryVector(

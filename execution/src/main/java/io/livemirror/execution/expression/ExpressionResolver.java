@@ -260,10 +260,19 @@ public final class ExpressionResolver {
                         "a jsonb subscript must be integer or text, not "
                                 + index.type().formatName());
             }
-            return resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT));
+            return skipIfNull(array, index, resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT)));
         }
         List<Expression> arguments = coerceSubscripts(array, index);
-        return new Call("array_element", arguments, array.type().getElementType());
+        return skipIfNull(
+                array, index, new Call("array_element", arguments, array.type().getElementType()));
+    }
+
+    /** PostgreSQL does not compute the subscript of a null value, so the subscript cannot fail in those rows. */
+    private static Expression skipIfNull(Expression array, Expression index, Expression element) {
+        if (Expressions.findColumns(index).isEmpty() || index instanceof ColumnReference) {
+            return element;
+        }
+        return new Case(List.of(new When(new IsNull(array), Literal.ofNull(element.type()))), element, element.type());
     }
 
     public static Expression resolveSlice(Expression array, Expression lower, Expression upper) {

@@ -8,6 +8,7 @@ import io.livemirror.core.type.Values;
 import io.livemirror.execution.expression.ExpressionResolver;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
@@ -51,6 +52,14 @@ final class ArrayFunctions {
             registry.addNullableFunction(
                     "string_to_array(text, text" + optional + ") text[]", ArrayFunctions::splitString);
         }
+        registry.addFunction("array_sort(anyarray) anyarray", row -> {
+            DataType elementType =
+                    ExpressionResolver.checkComparable(row.getType(0).getElementType());
+            return row.getArray(0).stream()
+                    .sorted(Comparator.nullsLast((left, right) -> ValueOrder.compareObjects(elementType, left, right)))
+                    .toList();
+        });
+        registry.addUnsupported("array_sort(anyarray, bool)", "array_sort(anyarray, bool, bool)");
         registry.addSetReturningFunction(
                 "unnest(anyarray) anyelement", row -> row.getArray(0).iterator());
         registry.addSetReturningFunction(

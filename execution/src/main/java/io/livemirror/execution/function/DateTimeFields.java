@@ -9,7 +9,9 @@ import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TimeUnit;
 import io.livemirror.core.type.TimeZones;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.Call;
 import java.math.BigDecimal;
@@ -125,6 +127,12 @@ final class DateTimeFields {
                         true)
                 .createKernel(call, context);
         Field field = RowKernels.findConstant(call, 0) instanceof String name ? findField(name) : null;
+        if (field == Field.EPOCH && kind == TypeKind.INTERVAL && isNumeric) {
+            return (arguments, rowCount) -> {
+                LongVector seconds = convertDurations(Vectors.toBytes(arguments[1], rowCount), rowCount);
+                return seconds != null ? seconds : general.apply(arguments, rowCount);
+            };
+        }
         if (field == null || !isSupported(field, kind) || kind == TypeKind.INTERVAL || castsDate) {
             return general;
         }
@@ -141,6 +149,23 @@ final class DateTimeFields {
                     : RowKernels.mapLongs(
                             unscaled, rowCount, value -> Double.doubleToRawLongBits(toDouble(field, value, scale)), 0);
         };
+    }
+
+    /** Returns intervals such as timestamp differences in seconds, or null if one has months or may overflow. */
+    private static @Nullable LongVector convertDurations(BytesVector intervals, int rowCount) {
+        long[] micros = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (!intervals.isNull(rowIndex)) {
+                Interval interval =
+                        Interval.fromBytes(intervals.data(), intervals.starts()[rowIndex], Interval.BYTES);
+                if (interval.months() != 0
+                        || Math.abs(interval.getSpanDays()) >= Long.MAX_VALUE / DateTimes.MICROS_PER_DAY) {
+                    return null;
+                }
+                micros[rowIndex] = interval.days() * DateTimes.MICROS_PER_DAY + interval.micros();
+            }
+        }
+        return new LongVector(micros, intervals.nulls(), getScale(Field.EPOCH, TypeKind.INTERVAL));
     }
 
     private static Object createInfinity(long sign, boolean isNumeric) {

@@ -6,6 +6,8 @@ import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.TimeZones;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.Call;
@@ -38,9 +40,13 @@ final class DateTimeOperators {
         }
         registry.addFunction("-(time, time) interval", row -> new Interval(0, 0, row.getLong(0) - row.getLong(1)));
         for (String type : List.of("timestamp", "timestamptz")) {
+            registry.addKernel("-(%1$s, %1$s) interval".formatted(type), (_, _) -> DateTimeOperators::subtractVectors);
+        }
+        for (String optional : List.of("", ", text")) {
             registry.addFunction(
-                    "-(%1$s, %1$s) interval".formatted(type),
-                    row -> subtractTimestamps(row.getLong(0), row.getLong(1)));
+                    "date_add(timestamptz, interval" + optional + ") timestamptz", row -> shiftInZone(row, false));
+            registry.addFunction(
+                    "date_subtract(timestamptz, interval" + optional + ") timestamptz", row -> shiftInZone(row, true));
         }
         registry.addFunction("-(interval) interval", row -> row.getInterval(0).negate());
         registry.addFunction(
@@ -64,6 +70,25 @@ final class DateTimeOperators {
             throw new LivemirrorException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates");
         }
         return left - right;
+    }
+
+    private static long shiftInZone(Arguments row, boolean subtracts) {
+        ZoneId zone = row.getCount() > 2 ? TimeZones.resolveAbbreviationOrZone(row.getString(2)) : row.getZone();
+        return shiftValue(TypeKind.TIMESTAMPTZ, row.getLong(0), row.getInterval(1), subtracts, zone);
+    }
+
+    private static BytesVector subtractVectors(ColumnVector[] arguments, int rowCount) {
+        long[] left = ((LongVector) arguments[0]).values();
+        long[] right = ((LongVector) arguments[1]).values();
+        BytesVector results =
+                Interval.allocateVector(rowCount, RowKernels.mergeNulls(arguments[0], arguments[1], rowCount));
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (!results.isNull(rowIndex)) {
+                subtractTimestamps(left[rowIndex], right[rowIndex])
+                        .writeBytes(results.data(), rowIndex * Interval.BYTES);
+            }
+        }
+        return results;
     }
 
     /** Returns the difference in days and time, or an infinite interval. */

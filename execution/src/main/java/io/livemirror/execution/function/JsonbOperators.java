@@ -51,7 +51,11 @@ final class JsonbOperators {
         registry.addFunction("jsonb_strip_nulls(jsonb) jsonb", row -> stripNulls(row.getJson(0)));
         registry.addFunction("jsonb_pretty(jsonb) text", row -> formatIndented(row.getJson(0), "\n"));
         registry.addUnsupported(
-                "jsonb_strip_nulls(jsonb, bool)", "@?(jsonb, text)", "@@(jsonb, text)", "@@(text, text)");
+                "jsonb_strip_nulls(jsonb, bool)",
+                "@?(jsonb, text)",
+                "@@(jsonb, text)",
+                "@@(text, text)",
+                "?|(unknown, unknown)");
     }
 
     private static List<String> getKeys(Arguments row) {

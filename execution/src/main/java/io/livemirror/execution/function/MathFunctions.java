@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.LongStream;
@@ -40,11 +41,25 @@ final class MathFunctions {
         registry.addFunction("width_bucket(numeric, numeric, numeric, int4) int4", MathFunctions::findNumericBucket);
         registry.addVolatileFunction(
                 "random() float8", _ -> ThreadLocalRandom.current().nextDouble());
+        for (String type : List.of("int4", "int8")) {
+            registry.addVolatileFunction(
+                    "random(%1$s, %1$s) %1$s".formatted(type), row -> generateInteger(row.getLong(0), row.getLong(1)));
+        }
         registry.addUnsupported(
-                "random(int4, int4)",
-                "random(int8, int8)",
-                "random(numeric, numeric)",
-                "width_bucket(anycompatible, anycompatiblearray)");
+                "trunc(unknown)", "random(numeric, numeric)", "width_bucket(anycompatible, anycompatiblearray)");
+    }
+
+    private static long generateInteger(long minimum, long maximum) {
+        if (minimum > maximum) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "lower bound " + minimum + " must be less than or equal to upper bound " + maximum);
+        }
+        Random random = ThreadLocalRandom.current();
+        if (maximum < Long.MAX_VALUE) {
+            return random.nextLong(minimum, maximum + 1);
+        }
+        return minimum == Long.MIN_VALUE ? random.nextLong() : random.nextLong(minimum - 1, maximum) + 1;
     }
 
     private static void addDoubleFunction(FunctionRegistry registry, String name, DoubleUnaryOperator function) {

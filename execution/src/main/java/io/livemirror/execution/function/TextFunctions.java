@@ -28,8 +28,11 @@ final class TextFunctions {
     static void register(FunctionRegistry registry) {
         registerMeasures(registry);
         registerSlices(registry);
-        registry.addKernel(
-                "lower(text) text", (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'A', 'Z'));
+        for (String name : List.of("lower", "casefold")) {
+            registry.addKernel(
+                    name + "(text) text",
+                    (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'A', 'Z'));
+        }
         registry.addKernel(
                 "upper(text) text", (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'a', 'z'));
         registry.addFunction("initcap(text) text", row -> capitalizeWords(row.getString(0)));
