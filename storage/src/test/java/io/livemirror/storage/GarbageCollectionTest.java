@@ -1,0 +1,132 @@
+package io.livemirror.storage;
+
+import static io.livemirror.storage.fixture.ReplicaPair.BUFFER_ROW_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.storage.fixture.ReplicaPairTest;
+import io.livemirror.storage.fixture.TestReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Hot rows, long scans and dead rows in files must cost neither memory nor disk that grows with time. */
+class GarbageCollectionTest extends ReplicaPairTest {
+    private static final int ROW_COUNT = 6 * BUFFER_ROW_COUNT;
+
+    private final Random random = new Random(1);
+
+    private void updateRandomKeys(int changeCount, int keyCount) {
+        pair.advanceHorizons();
+        pair.updateKeys(random.ints(changeCount, 0, keyCount));
+        pair.finishWork(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void keepsAHotTableInAFewSmallRowGroups() {
+        pair.insertKeys(IntStream.range(0, 500));
+        for (int round = 1; round <= 60; round++) {
+            updateRandomKeys(2000, 500);
+            if (round % 10 == 0) {
+                pair.commitCheckpoint();
+            }
+            for (TestReplica replica : pair.replicas) {
+                assertThat(replica.getStatistics(TABLE_ID).rowGroupCount()).isLessThanOrEqualTo(4);
+                assertThat(replica.getStatistics(TABLE_ID).deadRowCount()).isLessThan(3L * BUFFER_ROW_COUNT);
+                assertThat(replica.engine.getMemoryUsage().primaryIndexBytes()).isLessThanOrEqualTo(16 << 10);
+            }
+        }
+        pair.assertSnapshot(pair.getWatermark());
+    }
+
+    @Test
+    void flushesOnlyTheVersionsThatAreLiveAtTheHorizon() {
+        pair.insertKeys(IntStream.range(0, 10));
+        pair.updateKeys(random.ints(BUFFER_ROW_COUNT - 10, 0, 10));
+        pair.finishDelayedWork();
+
+        TableStatistics statistics = pair.follower.getStatistics(TABLE_ID);
+        assertThat(statistics.fileCount()).isEqualTo(1);
+        assertThat(statistics.liveRowCount()).isEqualTo(10);
+        assertThat(statistics.deadRowCount()).isZero();
+    }
+
+    @Test
+    void removesAFileWithoutLiveRows() {
+        pair.insertKeys(IntStream.range(0, ROW_COUNT));
+        pair.finishDelayedWork();
+        pair.deleteKeys(IntStream.range(0, ROW_COUNT));
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+        pair.finishDelayedWork();
+
+        assertThat(pair.follower.getStatistics(TABLE_ID).rowGroupCount()).isZero();
+        assertThat(pair.uploader.getStatistics(TABLE_ID).indexRunBytes()).isLessThan(100);
+        assertThat(pair.objectStore.listKeys(".flush")).isEmpty();
+    }
+
+    @Test
+    void keepsFilesWithinOneAndAHalfTimesTheLiveRows() {
+        pair.insertKeys(IntStream.range(0, ROW_COUNT));
+        for (int round = 0; round < 40; round++) {
+            updateRandomKeys(2000, ROW_COUNT);
+            TableStatistics statistics = pair.follower.getStatistics(TABLE_ID);
+            assertThat(statistics.rewriteBacklogRowCount()).isZero();
+            assertThat(statistics.rowGroupCount()).isLessThan(12);
+        }
+        pair.commitCheckpoint();
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+        pair.finishDelayedWork();
+
+        TableStatistics statistics = pair.uploader.getStatistics(TABLE_ID);
+        assertThat(statistics.rewriteCount()).isPositive();
+        assertThat(statistics.deadRowCount()).isLessThan(ROW_COUNT / 2);
+        assertThat(pair.objectStore.listKeys(".flush").size()
+                        + pair.objectStore.listKeys(".rewrite").size())
+                .isEqualTo(statistics.fileCount());
+        assertThat(pair.objectStore.listKeys(".checkpoint")).hasSize(1);
+        assertThat(pair.follower.getStatistics(TABLE_ID).flushedBytes()).isZero();
+    }
+
+    @Test
+    void keepsOverlappingPinsExactWithoutMemoryOrDelayingMaintenance() {
+        pair.insertKeys(IntStream.range(0, BUFFER_ROW_COUNT * 2));
+        List<SnapshotPin> pins = new ArrayList<>();
+        for (int round = 0; round < 60; round++) {
+            updateRandomKeys(1500, BUFFER_ROW_COUNT * 2);
+            pins.add(pair.pinSnapshot(pair.follower, pair.getWatermark()));
+            if (round % 3 == 2) {
+                pins.remove(random.nextInt(pins.size())).close();
+            }
+        }
+        pair.commitCheckpoint();
+        pair.finishDelayedWork();
+
+        assertThat(pair.follower.getStatistics(TABLE_ID).rewriteCount()).isPositive();
+        assertThat(pair.follower.engine.getMemoryUsage().writeBufferBytes()).isZero();
+        assertThat(pair.follower.engine.getMemoryUsage().historyBytes()).isLessThanOrEqualTo(16L * pins.size());
+        SnapshotPin oldest = pins.getFirst();
+        assertThat(oldest.getRetainedBytes()).isPositive();
+        pins.forEach(pair::assertSnapshot);
+        pins.forEach(SnapshotPin::close);
+        pair.finishDelayedWork();
+        assertThat(oldest.getRetainedBytes()).isZero();
+    }
+
+    @Test
+    void keepsTheBufferOfAnOpenReaderAfterItsPinIsClosed() {
+        long timestamp = pair.insertKeys(IntStream.range(0, BUFFER_ROW_COUNT));
+        SnapshotPin pin = pair.pinSnapshot(pair.uploader, timestamp);
+        RowGroupReader reader = pin.getRowGroups(TABLE_ID).getFirst().openReader();
+        pin.close();
+        pair.finishDelayedWork();
+
+        assertThat(pair.uploader.engine.getMemoryUsage().writeBufferBytes()).isPositive();
+        assertThat(reader.findColumn(1).getLong(1234)).isEqualTo(1234);
+        reader.close();
+        assertThat(pair.uploader.engine.getMemoryUsage().writeBufferBytes()).isZero();
+    }
+}

@@ -1,0 +1,95 @@
+package io.livemirror.storage.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.object.ObjectOutput;
+import io.livemirror.storage.object.SpillDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class IndexRunTest {
+    /** Each run has more than one partition. */
+    private static final int RUN_ROW_COUNT = 50_000;
+
+    private static final long FIRST_ROW_ID = 1L << 40;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    enum Codes {
+        ASCENDING(index -> index * 48),
+        RANDOM(CodeHashes::computeHash),
+        EXTREME(index -> index % 2 == 0 ? Long.MIN_VALUE + index : Long.MAX_VALUE - index),
+        /** Equal codes span the boundaries of partitions. */
+        COLLIDING(index -> index % 7);
+
+        private final LongUnaryOperator function;
+
+        Codes(LongUnaryOperator function) {
+            this.function = function;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsExactlyTheKeptEntriesOfOverlappingRunsAfterAMerge(Codes codes, @TempDir Path directory)
+            throws IOException {
+        int rowCount = RUN_ROW_COUNT * 3 / 2;
+        try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
+                IndexRun older = writeRun(spills, codes, 0);
+                IndexRun newer = writeRun(spills, codes, RUN_ROW_COUNT / 2);
+                ObjectOutput output = spills.createOutput()) {
+            IndexRunWriter writer = new IndexRunWriter(output, FIRST_ROW_ID, FIRST_ROW_ID + rowCount);
+            writer.mergeRuns(List.of(older, newer), rowId -> (rowId - FIRST_ROW_ID) % 3 != 0);
+            writer.finishRun();
+            long[] probes = LongStream.range(0, rowCount + 1000)
+                    .map(codes.function)
+                    .distinct()
+                    .toArray();
+            PairArray matches = new PairArray(1);
+            try (IndexRun merged = new IndexRun(output.mapLocally(), null, "merged")) {
+                new RunProber()
+                        .findEntries(
+                                new IndexRun[] {merged},
+                                probes,
+                                Vectors.createRange(0, probes.length),
+                                probes.length,
+                                matches);
+            }
+
+            List<Long> foundOffsets = new ArrayList<>();
+            for (int index = 0; index < matches.getSize(); index++) {
+                long offset = matches.getValue(index) - FIRST_ROW_ID;
+                assertThat(probes[(int) matches.getKey(index)]).isEqualTo(codes.function.applyAsLong(offset));
+                foundOffsets.add(offset);
+            }
+            foundOffsets.sort(null);
+            assertThat(foundOffsets)
+                    .isEqualTo(LongStream.range(0, rowCount)
+                            .filter(offset -> offset % 3 != 0)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    private static IndexRun writeRun(SpillDirectory spills, Codes codes, long firstOffset) throws IOException {
+        PairArray entries = new PairArray(1);
+        LongStream.range(firstOffset, firstOffset + RUN_ROW_COUNT)
+                .forEach(offset -> entries.addPair(codes.function.applyAsLong(offset), FIRST_ROW_ID + offset));
+        try (ObjectOutput output = spills.createOutput()) {
+            IndexRunWriter writer =
+                    new IndexRunWriter(output, FIRST_ROW_ID + firstOffset, FIRST_ROW_ID + firstOffset + RUN_ROW_COUNT);
+            writer.writeEntries(entries);
+            writer.finishRun();
+            return new IndexRun(output.mapLocally(), null, "run");
+        }
+    }
+}

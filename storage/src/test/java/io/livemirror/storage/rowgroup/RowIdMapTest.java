@@ -1,0 +1,33 @@
+package io.livemirror.storage.rowgroup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.vector.Vectors;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowIdMapTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 50, 200})
+    void agreesWithASortedArrayInEveryLayout(int maxGap) {
+        long[] rowIds = new Random(maxGap).longs(1000, 1, maxGap + 1).toArray();
+        rowIds[0] = 1L << 40;
+        Arrays.parallelPrefix(rowIds, Long::sum);
+
+        RowIdMap map =
+                RowIdMap.decodeMap(MemorySegment.ofArray(RowIdMap.create(rowIds).encodeMap()));
+
+        assertThat(map.getRowIds(Vectors.createRange(0, rowIds.length))).isEqualTo(rowIds);
+        for (long rowId = rowIds[0] - 70; rowId < rowIds[rowIds.length - 1] + 70; rowId++) {
+            int position = Arrays.binarySearch(rowIds, rowId);
+            assertThat(map.findRowIndex(rowId)).isEqualTo(Math.max(-1, position));
+            assertThat(map.countRowsBefore(rowId)).isEqualTo(position >= 0 ? position : -position - 1);
+            if (position >= 0) {
+                assertThat(map.getRowId(position)).isEqualTo(rowId);
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package io.livemirror.workload.storage;
+
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.time.Clock;
+import io.livemirror.objectstore.DirectoryObjectStore;
+import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.TableStatistics;
+import io.livemirror.storage.engine.LocalStorageEngine;
+import io.livemirror.workload.generator.SourceGenerator;
+import io.livemirror.workload.model.ChangeMix;
+import io.livemirror.workload.model.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures storage alone under the benchmark's changes: an uploader and a follower of each source, on one thread, in
+ * simulated time at 73,000 changes a second per source. Arguments: sources, preloaded rows, simulated seconds.
+ */
+public final class ReplayBenchmark implements Clock {
+    private static final long SOURCE_RATE = 73_000;
+    /** What a default node has for each of its 32 replicas. */
+    private static final long REPLICA_MEMORY_BYTES = 57 << 20;
+
+    private static final long BATCH_MICROS = Long.getLong("batchMicros", 4_000);
+    private static final long HORIZON_GRACE_MICROS = 500_000;
+    private static final long REPORT_MICROS = 10_000_000;
+    private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+    private final Histogram applyNanos = new Histogram(3);
+    private final Histogram workNanos = new Histogram(3);
+    private final StorageEngine engine;
+    private final List<Source> sources = new ArrayList<>();
+    private long elapsedMicros;
+    private long backgroundCpuNanos;
+    private long changeCount;
+    private long writtenBytes;
+
+    private ReplayBenchmark(Path directory, int sourceCount, long rowCount) throws IOException {
+        engine = new LocalStorageEngine(
+                StorageConfiguration.createDefault(directory.resolve("spill"), 2L * sourceCount * REPLICA_MEMORY_BYTES),
+                Disk.LOCAL,
+                new DirectoryObjectStore(directory.resolve("objects")),
+                this,
+                backgroundTasks::add);
+        Workload workload =
+                new Workload(1, sourceCount, rowCount, SOURCE_RATE * sourceCount, ChangeMix.DEFAULT, EPOCH_MICROS);
+        for (int index = 0; index < sourceCount; index++) {
+            sources.add(new Source(workload, index));
+        }
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path directory = Files.createTempDirectory("replay-benchmark");
+        try {
+            new ReplayBenchmark(directory, Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]))
+                    .run(Long.parseLong(arguments[2]) * 1_000_000);
+        } finally {
+            Disk.LOCAL.deleteRecursively(directory);
+        }
+    }
+
+    private void run(long durationMicros) {
+        for (long micros = EPOCH_MICROS - SourceGenerator.PRELOAD_MICROS; micros <= EPOCH_MICROS; micros += 3_600_000) {
+            advanceSources(micros);
+        }
+        printReport("preload");
+        sources.forEach(source -> source.generator.startChanges(EPOCH_MICROS + 1));
+        for (long micros = BATCH_MICROS; micros <= durationMicros; micros += BATCH_MICROS) {
+            advanceSources(EPOCH_MICROS + micros);
+            if (micros % REPORT_MICROS == 0) {
+                printReport(micros / 1_000_000 + " s");
+            }
+        }
+    }
+
+    private void advanceSources(long watermark) {
+        elapsedMicros += BATCH_MICROS;
+        sources.forEach(source -> source.generateBatches(watermark));
+        // Other sources run between a source's two replicas, so that neither finds its data in a cache.
+        IntStream.range(0, 2).forEach(replica -> sources.forEach(source -> source.replayBatches(replica, watermark)));
+        if (!backgroundTasks.isEmpty()) {
+            long startNanos = THREADS.getCurrentThreadCpuTime();
+            while (!backgroundTasks.isEmpty()) {
+                backgroundTasks.remove().run();
+            }
+            backgroundCpuNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
+        }
+    }
+
+    private void printReport(String label) {
+        long totalWrittenBytes = sumStatistics(table -> table.flushedBytes() + table.rewrittenBytes());
+        long liveRowCount = sumStatistics(TableStatistics::liveRowCount);
+        System.out.printf(
+                "%s: ns/change: replay %.0f and maintenance %.0f per replica, background %.0f | step p99.99/max ms:"
+                        + " replay %.1f/%.1f, maintenance %.1f/%.1f | written %.0f B/change | %d M rows, %.0f%% dead, %d groups,"
+                        + " files %.1f and runs %.1f B/row | MB: buffers %d, keys %d, history %d%n",
+                label,
+                applyNanos.getMean() * applyNanos.getTotalCount() / 2 / changeCount,
+                workNanos.getMean() * workNanos.getTotalCount() / 2 / changeCount,
+                (double) backgroundCpuNanos / changeCount,
+                applyNanos.getValueAtPercentile(99.99) / 1e6,
+                applyNanos.getMaxValue() / 1e6,
+                workNanos.getValueAtPercentile(99.99) / 1e6,
+                workNanos.getMaxValue() / 1e6,
+                (double) (totalWrittenBytes - writtenBytes) / changeCount,
+                liveRowCount / 1_000_000,
+                100.0 * sumStatistics(TableStatistics::deadRowCount) / liveRowCount,
+                sumStatistics(TableStatistics::rowGroupCount),
+                (double) sumStatistics(TableStatistics::fileBytes) / liveRowCount,
+                (double) sumStatistics(TableStatistics::indexRunBytes) / liveRowCount,
+                engine.getMemoryUsage().writeBufferBytes() >> 20,
+                engine.getMemoryUsage().primaryIndexBytes() >> 20,
+                engine.getMemoryUsage().historyBytes() >> 20);
+        applyNanos.reset();
+        workNanos.reset();
+        backgroundCpuNanos = 0;
+        changeCount = 0;
+        writtenBytes = totalWrittenBytes;
+    }
+
+    private long sumStatistics(ToLongFunction<TableStatistics> measure) {
+        return sources.stream()
+                .flatMap(source -> source.stores.getFirst().getTableStatistics().stream())
+                .mapToLong(measure)
+                .sum();
+    }
+
+    @Override
+    public long getWallMicros() {
+        return EPOCH_MICROS + elapsedMicros;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return elapsedMicros * 1000;
+    }
+
+    /** One source. Its log delivers announcements and checkpoints before the next batch. */
+    private final class Source implements StoreListener {
+        final SourceGenerator generator;
+        final List<SourceStore> stores = new ArrayList<>();
+        final List<byte[]> batches = new ArrayList<>();
+        final EncodingSink sink = new EncodingSink((_, encoded) -> batches.add(encoded));
+        final Queue<Runnable> events = new ArrayDeque<>();
+        long nextCheckpointMicros;
+
+        Source(Workload workload, int index) throws IOException {
+            generator = new SourceGenerator(workload, index);
+            nextCheckpointMicros = REPORT_MICROS * index / workload.sourceCount();
+            for (int replica = 0; replica < 2; replica++) {
+                stores.add(engine.openStore(index, null, this));
+                EncodingSink.SCHEMAS.forEach(stores.getLast()::defineTable);
+            }
+            stores.getFirst().setUploadTerm(1);
+        }
+
+        void generateBatches(long watermark) {
+            while (!events.isEmpty()) {
+                events.remove().run();
+            }
+            if (elapsedMicros >= nextCheckpointMicros && stores.getFirst().startCheckpoint()) {
+                nextCheckpointMicros += REPORT_MICROS;
+            }
+            batches.clear();
+            changeCount -= generator.getChangeCount();
+            generator.generateUntil(watermark, sink);
+            changeCount += generator.getChangeCount();
+            sink.sendHeartbeat(watermark);
+        }
+
+        void replayBatches(int replica, long watermark) {
+            SourceStore store = stores.get(replica);
+            for (byte[] encoded : batches) {
+                ChangeBatch batch = ChangeBatchCodec.decode(ByteBuffer.wrap(encoded), (id, _) -> store.findSchema(id));
+                long startNanos = System.nanoTime();
+                store.applyBatch(batch);
+                applyNanos.recordValue(System.nanoTime() - startNanos);
+            }
+            store.advanceWatermark(watermark);
+            store.advanceHorizon(watermark - HORIZON_GRACE_MICROS);
+            for (boolean hasWork = true; hasWork; ) {
+                long startNanos = System.nanoTime();
+                hasWork = store.doWork();
+                workNanos.recordValue(System.nanoTime() - startNanos);
+            }
+        }
+
+        @Override
+        public void onWorkAvailable() {}
+
+        @Override
+        public void onFilesUploaded(long uploadTerm, byte[] announcement) {
+            events.add(() -> stores.forEach(store -> store.applyAnnouncement(announcement)));
+        }
+
+        @Override
+        public void onCheckpointWritten(long uploadTerm, String checkpointName) {
+            events.add(() -> stores.forEach(store -> store.onCheckpointCommitted(checkpointName)));
+        }
+
+        @Override
+        public void onCheckpointFailed(long uploadTerm, IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+    }
+}
