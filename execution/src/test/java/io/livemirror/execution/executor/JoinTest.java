@@ -74,7 +74,7 @@ final class JoinTest extends PlanTestBase {
     @EnumSource(names = {"INNER", "FULL", "ANTI", "RIGHT_SEMI"})
     void spillsInputsOfTenTimesTheLimit(JoinType type) {
         PlanNode left = harness.createTable(TYPES, createRandomRows(30_000, 100_000, 50));
-        PlanNode right = harness.createTable(TYPES, createRandomRows(150_000, 100_000, 50));
+        PlanNode right = harness.createTable(TYPES, createRandomRows(270_000, 300_000, 50));
         for (int keyColumn = 0; keyColumn < PAYLOAD; keyColumn++) {
             Join join = new Join(
                     left,

@@ -158,6 +158,6 @@ public final class HashJoin implements AutoCloseable {
         int keyCount = definition.definiteKeyCount;
         KeyColumns definiteKeys = new KeyColumns(
                 keys.columns().subList(0, keyCount), keys.keyTypes().subList(0, keyCount));
-        return new SpilledPartitions(types, definiteKeys, depth, context);
+        return new SpilledPartitions(definition, types, definiteKeys, depth, context);
     }
 }

@@ -1,7 +1,6 @@
 package io.livemirror.execution.operator.join;
 
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
@@ -74,14 +73,6 @@ final class JoinDefinition {
     /** Returns whether the output depends on which right rows have a match. */
     boolean tracksRightMatches() {
         return type == JoinType.RIGHT || type == JoinType.FULL || !type.hasLeftColumns();
-    }
-
-    /** Returns whether the code of a row's first {@code keyCount} keys identifies their values. */
-    boolean hasExactCodes(int keyCount) {
-        return keyCount == 0
-                || (keyCount == 1
-                        && keys.getFirst().nullMode() != JoinKey.NullMode.EQUAL
-                        && leftKeys.keyTypes().getFirst().getPhysicalType() == PhysicalType.LONG);
     }
 
     /** Returns the flags of the rows that a null in the first {@code keyCount} keys keeps from matching, if any. */

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinIndex {
     static final int NO_ROW = -1;
     /** An upper bound on the size of an index, apart from a sparse bitmap. */
-    static final int BYTES_PER_ROW = 24;
+    static final int BYTES_PER_ROW = 28;
 
+    private static final int SLOTS_PER_ROW = 3;
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
 
     private final long[] codes;
@@ -34,7 +35,7 @@ final class JoinIndex {
             wordRanks[wordIndex] = distinctCount;
             distinctCount += Long.bitCount(keySet.getWords()[wordIndex]);
         }
-        slots = new int[keySet.isExact() ? distinctCount : 2 * rowCount + 1];
+        slots = new int[keySet.isExact() ? distinctCount : SLOTS_PER_ROW * rowCount + 1];
         boolean isKnownUnique = distinctCount == rowCount;
         nextRows = new int[isKnownUnique ? 0 : rowCount];
         boolean isShared = RowRanges.isSplit(rowCount) && !isKnownUnique;
@@ -63,10 +64,18 @@ final class JoinIndex {
     /** Writes each probe row that has a chain, in ascending order, and the chain's first row. Returns their count. */
     int findChains(long[] probeCodes, boolean @Nullable [] excluded, int count, int[] probeRows, int[] buildRows) {
         int candidateCount = keySet.selectMembers(probeCodes, count, probeRows);
+        if (keySet.isExact()) {
+            findRankedRows(probeCodes, probeRows, candidateCount, buildRows);
+            if (excluded == null) {
+                return candidateCount;
+            }
+        } else {
+            findHashedRows(probeCodes, probeRows, candidateCount, buildRows);
+        }
         int chainCount = 0;
         for (int index = 0; index < candidateCount; index++) {
             int probeRow = probeRows[index];
-            int buildRow = slots[findSlot(probeCodes[probeRow])] - 1;
+            int buildRow = buildRows[index];
             probeRows[chainCount] = probeRow;
             buildRows[chainCount] = buildRow;
             chainCount += buildRow == NO_ROW || (excluded != null && excluded[probeRow]) ? 0 : 1;
@@ -74,14 +83,48 @@ final class JoinIndex {
         return chainCount;
     }
 
+    private void findRankedRows(long[] probeCodes, int[] probeRows, int count, int[] buildRows) {
+        for (int index = 0; index < count; index++) {
+            buildRows[index] = findRank(probeCodes[probeRows[index]]);
+        }
+        for (int index = 0; index < count; index++) {
+            buildRows[index] = slots[buildRows[index]] - 1;
+        }
+    }
+
+    /** The first two loops have no unpredictable branch, so their cache misses overlap. The third resolves collisions. */
+    private void findHashedRows(long[] probeCodes, int[] probeRows, int count, int[] buildRows) {
+        for (int index = 0; index < count; index++) {
+            buildRows[index] = slots[findHomeSlot(probeCodes[probeRows[index]])] - 1;
+        }
+        for (int index = 0; index < count; index++) {
+            int buildRow = buildRows[index];
+            long difference = codes[Math.max(buildRow, 0)] ^ probeCodes[probeRows[index]];
+            buildRows[index] = buildRow | (int) ((difference | -difference) >> 63);
+        }
+        for (int index = 0; index < count; index++) {
+            if (buildRows[index] == NO_ROW) {
+                buildRows[index] = slots[findSlot(probeCodes[probeRows[index]])] - 1;
+            }
+        }
+    }
+
+    private int findRank(long code) {
+        long offset = code - keySet.getMinimum();
+        int wordIndex = (int) (offset >>> 6);
+        return wordRanks[wordIndex] + Long.bitCount(keySet.getWords()[wordIndex] & ((1L << offset) - 1));
+    }
+
+    private int findHomeSlot(long code) {
+        return KeySet.mapToIndex(KeySet.hashKey(code), slots.length);
+    }
+
     /** Returns the slot of {@code code}, or the empty one that it would take. With a bitmap, it must be a member. */
     private int findSlot(long code) {
         if (keySet.isExact()) {
-            long offset = code - keySet.getMinimum();
-            int wordIndex = (int) (offset >>> 6);
-            return wordRanks[wordIndex] + Long.bitCount(keySet.getWords()[wordIndex] & ((1L << offset) - 1));
+            return findRank(code);
         }
-        int slot = KeySet.mapToIndex(KeySet.hashKey(code), slots.length);
+        int slot = findHomeSlot(code);
         for (int entry = slots[slot]; entry != 0 && codes[entry - 1] != code; entry = slots[slot]) {
             slot = slot + 1 == slots.length ? 0 : slot + 1;
         }

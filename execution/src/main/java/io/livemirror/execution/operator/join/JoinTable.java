@@ -5,7 +5,6 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
-import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.OperatorContext;
@@ -23,7 +22,10 @@ final class JoinTable {
 
     final Batch rows;
     final ColumnVector[] keys;
+    final KeyEncoding encoding;
     final JoinIndex index;
+    /** The encoding of the definite keys alone. */
+    final KeyEncoding definiteEncoding;
     /** For a null-aware join: all rows by their definite keys alone. */
     final @Nullable JoinIndex definiteIndex;
     /** For a null-aware join: the rows that have an unknown key, by their definite keys. */
@@ -37,13 +39,15 @@ final class JoinTable {
         this.rows = rows;
         int rowCount = rows.rowCount();
         keys = definition.rightKeys.computeKeys(rows);
+        encoding = new KeyEncoding(definition, keys, keys.length, rowCount, context);
         index = new JoinIndex(
-                computeCodes(keys.length, context),
+                computeCodes(encoding, context),
                 definition.findUnmatchableRows(keys, keys.length, rowCount),
                 rowCount,
                 context);
         if (definition.hasNullAwareKeys()) {
-            long[] codes = computeCodes(definition.definiteKeyCount, context);
+            definiteEncoding = new KeyEncoding(definition, keys, definition.definiteKeyCount, rowCount, context);
+            long[] codes = computeCodes(definiteEncoding, context);
             boolean[] unmatchable = definition.findUnmatchableRows(keys, definition.definiteKeyCount, rowCount);
             definiteIndex = new JoinIndex(codes, unmatchable, rowCount, context);
             boolean[] excluded = new boolean[rowCount];
@@ -52,6 +56,7 @@ final class JoinTable {
             }
             unknownRowIndex = new JoinIndex(codes, excluded, rowCount, context);
         } else {
+            definiteEncoding = encoding;
             definiteIndex = null;
             unknownRowIndex = null;
         }
@@ -80,7 +85,7 @@ final class JoinTable {
             if (keys[keyIndex] instanceof LongVector values
                     && (key.nullMode() != JoinKey.NullMode.EQUAL || values.nulls() == null)
                     && ValueFilter.supportsType(definition.leftTypes.get(key.leftColumn()))) {
-                KeySet keySet = definition.hasExactCodes(keys.length)
+                KeySet keySet = encoding.isIdentity()
                         ? index.getKeySet()
                         : KeySet.build(values.values(), values.nulls(), rows.rowCount(), context);
                 filters.add(new ColumnFilter(key.leftColumn(), keySet));
@@ -89,14 +94,13 @@ final class JoinTable {
         return filters;
     }
 
-    private long[] computeCodes(int keyCount, OperatorContext context) {
-        if (keyCount == 1 && definition.hasExactCodes(1)) {
+    private long[] computeCodes(KeyEncoding keyEncoding, OperatorContext context) {
+        if (keyEncoding.isIdentity()) {
             return ((LongVector) keys[0]).values();
         }
         long[] codes = new long[rows.rowCount()];
-        ColumnVector[] hashedKeys = Arrays.copyOf(keys, keyCount);
         RowRanges.forEachRange(
-                codes.length, context, (start, end) -> KeyHashes.hashRange(hashedKeys, start, end, codes));
+                codes.length, context, (start, end) -> keyEncoding.computeCodes(keys, start, end, codes));
         return codes;
     }
 }

@@ -8,7 +8,6 @@ import io.livemirror.execution.operator.ValueFilter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,9 @@ public final class KeySet implements ValueFilter {
     private static final int MAX_EXACT_BITS_PER_KEY = 256;
     private static final long MAX_EXACT_RANGE = 1L << 33;
     private static final int BLOOM_BITS_PER_KEY = 16;
+    /** 16 KiB: it fits the L1 cache, and gives a small set almost no false positives. */
+    private static final int MIN_BLOOM_BITS = 1 << 17;
+
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int SAMPLED_VALUE_COUNT = 1 << 18;
     private static final int HEADER_WORDS = 3;
@@ -45,30 +47,14 @@ public final class KeySet implements ValueFilter {
 
     /** Returns the set of the first {@code count} of {@code keys}, without those that are {@code excluded}. */
     static KeySet build(long[] keys, boolean @Nullable [] excluded, int count, OperatorContext context) {
-        AtomicLong minimum = new AtomicLong(Long.MAX_VALUE);
-        AtomicLong maximum = new AtomicLong(Long.MIN_VALUE);
-        RowRanges.forEachRange(count, context, (start, end) -> {
-            long low = Long.MAX_VALUE;
-            long high = Long.MIN_VALUE;
-            for (int row = start; row < end; row++) {
-                if (excluded == null || !excluded[row]) {
-                    low = Math.min(low, keys[row]);
-                    high = Math.max(high, keys[row]);
-                }
-            }
-            minimum.accumulateAndGet(low, Math::min);
-            maximum.accumulateAndGet(high, Math::max);
-        });
-        if (minimum.get() > maximum.get()) {
-            return new KeySet(1, 0, true, new long[1]);
-        }
-        long range = maximum.get() - minimum.get();
+        ValueRange bounds = ValueRange.findRange(keys, excluded, count, context);
+        long range = bounds.maximum() - bounds.minimum();
         boolean isExact = range >= 0
                 && range < Math.clamp((long) MAX_EXACT_BITS_PER_KEY * count, ALWAYS_EXACT_RANGE, MAX_EXACT_RANGE);
         // An exact bitmap ends with a zero bit, to which all values outside the range are mapped.
-        long bitCount = isExact ? range + 2 : (long) BLOOM_BITS_PER_KEY * count;
-        KeySet set =
-                new KeySet(minimum.get(), maximum.get(), isExact, new long[(int) Math.ceilDiv(bitCount, Long.SIZE)]);
+        long bitCount = isExact ? range + 2 : Math.max((long) BLOOM_BITS_PER_KEY * count, MIN_BLOOM_BITS);
+        KeySet set = new KeySet(
+                bounds.minimum(), bounds.maximum(), isExact, new long[(int) Math.ceilDiv(bitCount, Long.SIZE)]);
         boolean isShared = RowRanges.isSplit(count);
         RowRanges.forEachRange(count, context, (start, end) -> set.addKeys(keys, excluded, start, end, isShared));
         return set;

@@ -3,7 +3,6 @@ package io.livemirror.execution.operator.join;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;
-import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Evaluator;
@@ -60,8 +59,8 @@ final class MatchFinder {
             chainProbeRows = new int[capacity];
             chainBuildRows = new int[capacity];
         }
-        isExact = definition.hasExactCodes(keys.length);
-        findChains(table.index, keys.length, definition.findUnmatchableRows(keys, keys.length, batch.rowCount()));
+        isExact = table.encoding.isExact();
+        findChains(table.index, table.encoding, definition.findUnmatchableRows(keys, keys.length, batch.rowCount()));
     }
 
     /**
@@ -76,7 +75,7 @@ final class MatchFinder {
         }
         isExact = false;
         JoinIndex searchedIndex = hasUnknownKey ? table.definiteIndex : table.unknownRowIndex;
-        findChains(Objects.requireNonNull(searchedIndex), definition.definiteKeyCount, excluded);
+        findChains(Objects.requireNonNull(searchedIndex), table.definiteEncoding, excluded);
     }
 
     boolean hasChains() {
@@ -114,12 +113,12 @@ final class MatchFinder {
         return condition == null || pairCount == 0 ? pairCount : applyCondition(condition, pairCount);
     }
 
-    private void findChains(JoinIndex searchedIndex, int keyCount, boolean @Nullable [] excluded) {
+    private void findChains(JoinIndex searchedIndex, KeyEncoding encoding, boolean @Nullable [] excluded) {
         long[] codes = hashes;
-        if (keyCount == 1 && definition.hasExactCodes(1)) {
+        if (encoding.isIdentity()) {
             codes = ((LongVector) keys[0]).values();
         } else {
-            KeyHashes.hashRows(Arrays.copyOf(keys, keyCount), batch.rowCount(), hashes);
+            encoding.computeCodes(keys, 0, batch.rowCount(), hashes);
         }
         index = searchedIndex;
         chainCount = index.findChains(codes, excluded, batch.rowCount(), chainProbeRows, chainBuildRows);

@@ -6,6 +6,9 @@ import io.livemirror.execution.operator.OperatorContext;
 final class RowRanges {
     private static final int RANGE_ROW_COUNT = 1 << 16;
 
+    /** Smaller indexes fit a core's cache, where plain writes on one thread beat contended atomic ones on many. */
+    private static final int MAX_SERIAL_ROW_COUNT = 1 << 18;
+
     private RowRanges() {}
 
     /** The body of a loop over the rows from {@code start} to before {@code end}. */
@@ -16,7 +19,7 @@ final class RowRanges {
 
     /** Returns whether several threads may share a loop over {@code rowCount} rows. */
     static boolean isSplit(int rowCount) {
-        return rowCount > RANGE_ROW_COUNT;
+        return rowCount > MAX_SERIAL_ROW_COUNT;
     }
 
     static void forEachRange(int rowCount, OperatorContext context, RangeAction action) {

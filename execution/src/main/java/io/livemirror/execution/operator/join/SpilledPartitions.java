@@ -3,6 +3,7 @@ package io.livemirror.execution.operator.join;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.BatchSink;
@@ -13,6 +14,7 @@ import io.livemirror.execution.operator.RowProducer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** One input of a join, split by key hash into partitions of a spill file. Thread-safe. */
 final class SpilledPartitions implements AutoCloseable {
@@ -21,6 +23,7 @@ final class SpilledPartitions implements AutoCloseable {
 
     private static final int BUFFERED_ROW_COUNT = 8192;
 
+    private final JoinDefinition definition;
     private final List<DataType> types;
     private final KeyColumns keyColumns;
     private final int depth;
@@ -29,7 +32,13 @@ final class SpilledPartitions implements AutoCloseable {
     private final List<List<Integer>> batchIndexes = new ArrayList<>();
 
     /** Each {@code depth} of recursive partitioning uses other bits of the hash. */
-    SpilledPartitions(List<DataType> types, KeyColumns keyColumns, int depth, OperatorContext context) {
+    SpilledPartitions(
+            JoinDefinition definition,
+            List<DataType> types,
+            KeyColumns keyColumns,
+            int depth,
+            OperatorContext context) {
+        this.definition = definition;
         this.types = types;
         this.keyColumns = keyColumns;
         this.depth = depth;
@@ -73,7 +82,15 @@ final class SpilledPartitions implements AutoCloseable {
 
     private void writeRows(Batch batch) {
         long[] hashes = new long[batch.rowCount()];
-        KeyHashes.hashRows(keyColumns.computeKeys(batch), batch.rowCount(), hashes);
+        ColumnVector[] keys = keyColumns.computeKeys(batch);
+        KeyHashes.hashRows(keys, batch.rowCount(), hashes);
+        // Rows with a null key match nothing, so any partition is right, and together they could exceed the limit.
+        boolean[] unmatchable = definition.findUnmatchableRows(keys, keys.length, batch.rowCount());
+        for (int row = 0; unmatchable != null && row < hashes.length; row++) {
+            if (unmatchable[row]) {
+                hashes[row] = ThreadLocalRandom.current().nextLong();
+            }
+        }
         int[] rows = new int[batch.rowCount()];
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             int count = 0;
