@@ -21,6 +21,7 @@ import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.join.KeySet;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.CteScan;
+import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,8 +43,8 @@ final class FragmentCodec {
     private static final byte FORMAT_VERSION = 1;
     private static final int MAX_REQUEST_BYTES = 256 << 20;
     private static final int MAX_NESTING_DEPTH = 100_000;
-    private static final int MAX_CACHED_HEADERS = 256;
-    private static final int MAX_CACHED_HEADER_BYTES = 16 << 10;
+    private static final int MAX_CACHED_HEADERS = 1024;
+    private static final int MAX_CACHED_HEADER_BYTES = 8 << 10;
     private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -58,7 +59,8 @@ final class FragmentCodec {
             .registerSubtypes(PlanNode.class.getPermittedSubclasses())
             .build();
 
-    // Dashboards repeat their plans, and parsing one costs more than scanning a small table.
+    // Dashboards repeat their plans, and writing or parsing one costs as much as scanning a small table.
+    private final Map<Integer, EncodedHeader> encodedHeaders = new ConcurrentHashMap<>();
     private final Map<ByteBuffer, Header> cachedHeaders = new ConcurrentHashMap<>();
 
     /** A fragment without its rows, and the settings of its query. */
@@ -73,7 +75,9 @@ final class FragmentCodec {
 
     record BroadcastHeader(int cteId, int batchCount) {}
 
-    static ByteBuffer encodeRequest(Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
+    private record EncodedHeader(Header header, byte[] content) {}
+
+    ByteBuffer encodeRequest(Gather gather, Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
         List<BroadcastHeader> broadcasts = new ArrayList<>();
         List<byte[]> parts = new ArrayList<>();
         long broadcastBytes = fragment.broadcasts().values().stream()
@@ -94,14 +98,16 @@ final class FragmentCodec {
         });
         fragment.filters()
                 .forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
-        parts.addFirst(encodeValue(new Header(
-                fragment.plan(),
-                broadcasts,
-                fragment.filters().stream().map(ColumnFilter::column).toList(),
-                runtime.evaluationContext().getTimeZone().getId(),
-                runtime.memory().getLimitBytes(),
-                runtime.isAggregateCacheEnabled(),
-                runtime.counters() != null)));
+        parts.addFirst(encodeHeader(
+                gather,
+                new Header(
+                        fragment.plan(),
+                        broadcasts,
+                        fragment.filters().stream().map(ColumnFilter::column).toList(),
+                        runtime.evaluationContext().getTimeZone().getId(),
+                        runtime.memory().getLimitBytes(),
+                        runtime.isAggregateCacheEnabled(),
+                        runtime.counters() != null)));
         ByteBuffer request = ByteBuffer.allocate(1
                         + parts.stream()
                                 .mapToInt(part -> Integer.BYTES + part.length)
@@ -122,14 +128,29 @@ final class FragmentCodec {
         Header header = cachedHeaders.get(ByteBuffer.wrap(content));
         if (header == null) {
             header = decodeValue(content, new TypeReference<Header>() {});
-            if (cachedHeaders.size() >= MAX_CACHED_HEADERS) {
-                cachedHeaders.clear();
-            }
-            if (content.length <= MAX_CACHED_HEADER_BYTES) {
-                cachedHeaders.put(ByteBuffer.wrap(content), header);
-            }
+            cacheHeader(cachedHeaders, ByteBuffer.wrap(content), header, content);
         }
         return header;
+    }
+
+    /** A cached plan keeps its identity, so that finds the header of its last run without hashing the plan. */
+    private byte[] encodeHeader(Gather gather, Header header) {
+        EncodedHeader previous = encodedHeaders.get(System.identityHashCode(gather));
+        if (previous != null && previous.header.equals(header)) {
+            return previous.content;
+        }
+        byte[] content = encodeValue(header);
+        cacheHeader(encodedHeaders, System.identityHashCode(gather), new EncodedHeader(header, content), content);
+        return content;
+    }
+
+    private static <K, V> void cacheHeader(Map<K, V> cache, K key, V value, byte[] content) {
+        if (cache.size() >= MAX_CACHED_HEADERS) {
+            cache.clear();
+        }
+        if (content.length <= MAX_CACHED_HEADER_BYTES) {
+            cache.put(key, value);
+        }
     }
 
     static Fragment decodeFragment(Header header, ByteBuffer request, OperatorContext context) {

@@ -24,7 +24,7 @@ final class FragmentWorker {
     private static final int LEASE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
 
     private final QueryNode node;
-    private final FragmentCodec codec = new FragmentCodec();
+
     private final Map<FragmentKey, WorkerFragment> fragments = new ConcurrentHashMap<>();
 
     private record FragmentKey(int gatewayNodeId, long fragmentId) {}
@@ -157,7 +157,7 @@ final class FragmentWorker {
         private void runFragment(ByteBuffer request, PinRegistry.PinnedSources pins) {
             try (pins;
                     requestMemory) {
-                FragmentCodec.Header header = codec.decodeHeader(request);
+                FragmentCodec.Header header = node.codec().decodeHeader(request);
                 QueryRuntime runtime = node.createRuntime(
                         task,
                         header.memoryLimitBytes(),

@@ -164,7 +164,7 @@ final class GatherExecution {
 
     private void startRemotePart(int nodeId, List<SourceDefinition> sources) {
         if (encodedRequest == null) {
-            encodedRequest = FragmentCodec.encodeRequest(fragment, runtime, requestMemory);
+            encodedRequest = node.codec().encodeRequest(gather, fragment, runtime, requestMemory);
         }
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
         RemoteFragment remote = remoteFragments.startFragment(

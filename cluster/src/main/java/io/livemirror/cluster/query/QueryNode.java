@@ -16,7 +16,8 @@ record QueryNode(
         ClusterWatermarks watermarks,
         QueryScheduler scheduler,
         MemoryPool memory,
-        PinRegistry pins) {
+        PinRegistry pins,
+        FragmentCodec codec) {
     int getId() {
         return transport.getLocalNodeId();
     }

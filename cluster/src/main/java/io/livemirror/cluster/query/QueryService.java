@@ -45,7 +45,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 watermarks,
                 new QueryScheduler(options.threadCount()),
                 new MemoryPool(options.memoryBytes()),
-                new PinRegistry(transport.getLocalNodeId(), stores));
+                new PinRegistry(transport.getLocalNodeId(), stores),
+                new FragmentCodec());
         services = new GatewayQuery.Services(
                 node,
                 new RemoteFragments(transport),

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #cancel} and {@link #signalWaiters}; the other methods are for the task's own threads, which must hold no lock.
  */
 public final class QueryTask {
-    /** A task stays on one thread for this long, because waking helpers costs more than a tiny query does. */
+    /** A task stays on one thread for this much CPU time, because waking helpers costs more than a tiny query does. */
     private static final long PARALLEL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -88,7 +88,7 @@ public final class QueryTask {
         QueryThread thread = QueryThread.getCurrent();
         long nowNanos = System.nanoTime();
         if (nowNanos - thread.accountedNanos >= ACCOUNTING_INTERVAL_NANOS) {
-            long totalNanos = runNanos.addAndGet(nowNanos - thread.accountedNanos);
+            long totalNanos = runNanos.addAndGet(thread.takeCpuNanos());
             thread.accountedNanos = nowNanos;
             if (!isParallel && totalNanos >= PARALLEL_THRESHOLD_NANOS) {
                 isParallel = true;
@@ -195,7 +195,7 @@ public final class QueryTask {
         }
     }
 
-    /** Returns how long this task's requests may wait behind newer ones. It grows with the time that the task has run. */
+    /** Returns how long this task's requests may wait behind newer ones. It grows with the task's CPU time. */
     long getDelayNanos() {
         long runMillis = TimeUnit.NANOSECONDS.toMillis(runNanos.get());
         int level = 0;

@@ -1,6 +1,8 @@
 package io.livemirror.execution.scheduler;
 
 import io.livemirror.execution.scheduler.QueryScheduler.Request;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +12,13 @@ import org.slf4j.LoggerFactory;
 /** A thread of the {@link QueryScheduler}. It has a low OS priority, so that replay and the log preempt it. */
 final class QueryThread extends Thread {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
     private static final long STACK_BYTES = 8 << 20;
 
     long sliceStartNanos;
     long accountedNanos;
+    private long accountedCpuNanos;
     /** The innermost loop whose item this thread is processing. */
     @Nullable
     ParallelLoop currentLoop;
@@ -47,6 +51,13 @@ final class QueryThread extends Thread {
         accountedNanos = sliceStartNanos;
     }
 
+    /** Returns the CPU time since the last call. Elapsed time would make a preempted tiny query look like a long one. */
+    long takeCpuNanos() {
+        long previousNanos = accountedCpuNanos;
+        accountedCpuNanos = THREADS.getCurrentThreadCpuTime();
+        return accountedCpuNanos - previousNanos;
+    }
+
     void grantSlot(Request request) {
         grant = request;
         LockSupport.unpark(this);
@@ -67,6 +78,7 @@ final class QueryThread extends Thread {
             return false;
         }
         startTimeSlice();
+        takeCpuNanos();
         try {
             Objects.requireNonNull(request.body).run();
         } catch (RuntimeException | Error e) {
