@@ -20,7 +20,7 @@ public final class IntervalParser {
               (?<sign>[+-])?\\s*+(?:
                 (?<hour>\\d++):(?<minute>\\d++)(?::(?<second>\\d++))?(?<secondFraction>\\.\\d*+)?
               | (?<year>\\d++)-(?<month>\\d++)(?!-)
-              | (?=\\.?\\d)(?<whole>\\d*+)(?<fraction>\\.\\d*+)?(?!-)\\s*+(?<unit>[a-z]++)?)
+              | (?=\\.?\\d)(?<whole>\\d*+)(?<fraction>\\.\\d*+)?+(?!-)\\s*+(?<unit>[a-z]++)?)
             | (?<ago>ago)$
             )[\\s,]*+""", Pattern.COMMENTS);
     private static final Pattern ISO_FIELD = Pattern.compile("(T?)(-?)(?=\\.?\\d)(\\d*+)(\\.\\d*+)?([YMWDHS])");

@@ -38,11 +38,9 @@ final class ComparisonResolver {
 
     static Comparison resolveComparison(ComparisonOperator operator, Expression left, Expression right) {
         String symbol = OverloadResolver.isOperator(operator.getSymbol()) ? operator.getSymbol() : "=";
-        List<ParameterType> parameters = selectParameters(symbol, left, right);
-        DataType elementType = CallResolver.resolveElementType(parameters, List.of(left, right));
-        ExpressionResolver.checkComparable(elementType);
-        DataType leftType = parameters.getFirst().resolveType(elementType);
-        DataType rightType = parameters.getLast().resolveType(elementType);
+        List<DataType> parameterTypes = resolveParameterTypes(symbol, left, right);
+        DataType leftType = parameterTypes.getFirst();
+        DataType rightType = parameterTypes.getLast();
         if (leftType.kind() == TypeKind.CHAR) {
             Expression leftOperand = removePadding(left);
             Expression rightOperand = removePadding(right);
@@ -67,14 +65,15 @@ final class ComparisonResolver {
         return new Comparison(operator, leftOperand, rightOperand);
     }
 
-    /** Returns the type that the equality operator declares for its left operand. */
-    static DataType resolveLeftType(Expression left, Expression right) {
-        List<ParameterType> parameters = selectParameters("=", left, right);
-        return parameters.getFirst().resolveType(CallResolver.resolveElementType(parameters, List.of(left, right)));
-    }
-
-    private static List<ParameterType> selectParameters(String symbol, Expression left, Expression right) {
-        return CANDIDATES.get(OverloadResolver.selectCandidate(symbol, List.of(left.type(), right.type()), CANDIDATES));
+    /** Returns the two operand types of the operator that PostgreSQL selects. */
+    static List<DataType> resolveParameterTypes(String symbol, Expression left, Expression right) {
+        List<ParameterType> parameters = CANDIDATES.get(
+                OverloadResolver.selectCandidate(symbol, List.of(left.type(), right.type()), CANDIDATES));
+        DataType elementType =
+                ExpressionResolver.checkComparable(CallResolver.resolveElementType(parameters, List.of(left, right)));
+        return parameters.stream()
+                .map(parameter -> parameter.resolveType(elementType))
+                .toList();
     }
 
     private static Expression coerceOperand(Expression operand, DataType type) {

@@ -126,14 +126,11 @@ public final class ExpressionResolver {
 
     /** The result has the type that the equality operator gives its first operand. */
     private static Expression resolveNullIf(Expression value, Expression other) {
-        if (ExpressionProperties.isVolatile(value)) {
-            throw LivemirrorException.createUnsupported("NULLIF of a volatile expression");
-        }
-        Expression result = Coercions.coerceArgument(value, ComparisonResolver.resolveLeftType(value, other));
-        Expression isEqual = ComparisonResolver.resolveComparison(ComparisonOperator.EQUAL, value, other);
-        DataType type = value.type().removeModifiers().equals(result.type()) ? value.type() : result.type();
-        return new Case(
-                List.of(new When(isEqual, Literal.ofNull(type))), type.equals(value.type()) ? value : result, type);
+        List<DataType> parameterTypes = ComparisonResolver.resolveParameterTypes("=", value, other);
+        boolean keepsType = value.type().removeModifiers().equals(parameterTypes.getFirst());
+        Expression result = keepsType ? value : Coercions.coerceImplicitly(value, parameterTypes.getFirst());
+        return new Call(
+                "nullif", List.of(result, Coercions.coerceArgument(other, parameterTypes.getLast())), result.type());
     }
 
     public static boolean isSetReturning(String name) {
@@ -269,7 +266,10 @@ public final class ExpressionResolver {
 
     /** PostgreSQL does not compute the subscript of a null value, so the subscript cannot fail in those rows. */
     private static Expression skipIfNull(Expression array, Expression index, Expression element) {
-        if (Expressions.findColumns(index).isEmpty() || index instanceof ColumnReference) {
+        // The test repeats the array, so a chain of tests would grow exponentially.
+        if (Expressions.findColumns(index).isEmpty()
+                || index instanceof ColumnReference
+                || Expressions.containsNode(array, Case.class::isInstance)) {
             return element;
         }
         return new Case(List.of(new When(new IsNull(array), Literal.ofNull(element.type()))), element, element.type());

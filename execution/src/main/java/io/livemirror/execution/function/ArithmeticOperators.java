@@ -10,16 +10,20 @@ import io.livemirror.core.type.ValueValidator;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.Call;
+import io.livemirror.execution.expression.Literal;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The arithmetic and bitwise operators of the integer, floating-point and numeric types. */
 final class ArithmeticOperators {
     static final List<String> INTEGER_TYPES = List.of("int2", "int4", "int8");
     private static final List<String> FLOATING_POINT_TYPES = List.of("float4", "float8");
+
+    private static final int MAX_INT_POWER_OF_TEN = 9;
 
     private ArithmeticOperators() {}
 
@@ -130,7 +134,7 @@ final class ArithmeticOperators {
         return (arguments, rowCount) -> {
             try {
                 return applyOnLongs(
-                        operator,
+                        call,
                         (LongVector) arguments[0],
                         (LongVector) arguments[1],
                         rowCount,
@@ -142,25 +146,59 @@ final class ArithmeticOperators {
         };
     }
 
+    /** Reads only the operand that is not constant. Returns null if there is no small constant, or a risk of overflow. */
+    private static long @Nullable [] applyWithConstant(
+            Call call, LongVector left, LongVector right, int rowCount, int maxBits) {
+        boolean isLeftConstant = call.arguments().getFirst() instanceof Literal;
+        LongVector variable = isLeftConstant ? right : left;
+        LongVector constant = isLeftConstant ? left : right;
+        if (rowCount == 0 || !(isLeftConstant || call.arguments().getLast() instanceof Literal)) {
+            return null;
+        }
+        long value = constant.values()[0];
+        int scaleDifference = variable.scale() - constant.scale();
+        if (call.name().equals("*")) {
+            return value != (int) value
+                    ? null
+                    : LongArithmetic.applyAffine(variable.values(), value, 0, rowCount, maxBits + 1);
+        }
+        if (value != (int) value || scaleDifference < 0 || scaleDifference > MAX_INT_POWER_OF_TEN) {
+            return null;
+        }
+        long offset = value * Numeric.getPowerOfTen(scaleDifference);
+        long sign = call.name().equals("-") ? -1 : 1;
+        return LongArithmetic.applyAffine(
+                variable.values(),
+                isLeftConstant ? sign : 1,
+                isLeftConstant ? offset : sign * offset,
+                rowCount,
+                maxBits);
+    }
+
     /** Adds, subtracts or multiplies scaled longs, or throws ArithmeticException. */
     private static LongVector applyOnLongs(
-            char operator, LongVector left, LongVector right, int rowCount, int maxBits, LongUnaryOperator check) {
+            Call call, LongVector left, LongVector right, int rowCount, int maxBits, LongUnaryOperator check) {
+        char operator = call.name().charAt(0);
         int scale = operator == '*' ? left.scale() + right.scale() : Math.max(left.scale(), right.scale());
-        long[] results;
+        long[] results = applyWithConstant(call, left, right, rowCount, maxBits);
         LongBinaryOperator exactOperator;
         if (operator == '*') {
-            results = LongArithmetic.multiply(left.values(), right.values(), rowCount, maxBits + 1);
+            results = results != null
+                    ? results
+                    : LongArithmetic.multiply(left.values(), right.values(), rowCount, maxBits + 1);
             exactOperator = Math::multiplyExact;
         } else {
             long leftFactor = Numeric.getPowerOfTen(scale - left.scale());
             long rightFactor = Numeric.getPowerOfTen(scale - right.scale());
-            results = LongArithmetic.addScaled(
-                    left.values(),
-                    leftFactor,
-                    right.values(),
-                    operator == '+' ? rightFactor : -rightFactor,
-                    rowCount,
-                    maxBits);
+            results = results != null
+                    ? results
+                    : LongArithmetic.addScaled(
+                            left.values(),
+                            leftFactor,
+                            right.values(),
+                            operator == '+' ? rightFactor : -rightFactor,
+                            rowCount,
+                            maxBits);
             LongBinaryOperator sum = operator == '+' ? Math::addExact : Math::subtractExact;
             exactOperator = (leftValue, rightValue) -> sum.applyAsLong(
                     Math.multiplyExact(leftValue, leftFactor), Math.multiplyExact(rightValue, rightFactor));
@@ -190,7 +228,7 @@ final class ArithmeticOperators {
                         && (operator != '*' || left.scale() + right.scale() <= DataType.MAX_LONG_PRECISION)) {
                     try {
                         return applyOnLongs(
-                                operator,
+                                call,
                                 left,
                                 right,
                                 rowCount,

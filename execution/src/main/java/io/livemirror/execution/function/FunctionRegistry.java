@@ -77,7 +77,11 @@ public final class FunctionRegistry {
 
     /** Adds a function that is also called with null arguments. */
     void addNullableFunction(String signature, RowFunction function) {
-        addDefinition(signature, Volatility.DETERMINISTIC, false, RowKernels.fromRowFunction(function, false), null);
+        addNullableKernel(signature, RowKernels.fromRowFunction(function, false));
+    }
+
+    void addNullableKernel(String signature, Kernel.Factory factory) {
+        addDefinition(signature, Volatility.DETERMINISTIC, false, factory, null);
     }
 
     void addVolatileFunction(String signature, RowFunction function) {

@@ -46,6 +46,20 @@ public final class LongArithmetic {
         return isSafe ? results : null;
     }
 
+    /** Returns {@code values * factor + offset}, or null if a term may need more than {@code maxBits}. */
+    static long @Nullable [] applyAffine(long[] values, long factor, long offset, int count, int maxBits) {
+        long[] results = new long[count];
+        long magnitudes = 0;
+        for (int index = 0; index < count; index++) {
+            long value = values[index];
+            results[index] = value * factor + offset;
+            magnitudes |= value ^ (value >> 63);
+        }
+        boolean isSafe = countBits(magnitudes) + countBits(factor ^ (factor >> 63)) <= maxBits
+                && countBits(offset ^ (offset >> 63)) <= maxBits;
+        return isSafe ? results : null;
+    }
+
     /** Returns the products, or null if one may need more than {@code maxBits}. */
     static long @Nullable [] multiply(long[] left, long[] right, int count, int maxBits) {
         long[] results = new long[count];

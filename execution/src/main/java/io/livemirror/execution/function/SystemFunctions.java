@@ -8,7 +8,18 @@ import io.livemirror.core.type.ObjectIdentifier;
 import io.livemirror.core.type.TimeZones;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Evaluator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.Call;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionCompiler;
+import io.livemirror.execution.expression.ExpressionResolver;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +52,7 @@ final class SystemFunctions {
                 row -> Arrays.stream(row.getValues()).filter(Objects::nonNull).count());
         registry.addNullableFunction("greatest(any...) anyelement", row -> findExtreme(row, 1));
         registry.addNullableFunction("least(any...) anyelement", row -> findExtreme(row, -1));
+        registry.addNullableKernel("nullif(any, any) anyelement", SystemFunctions::createNullIfKernel);
         registry.addFunction("quote_ident(text) text", row -> PostgresNames.quoteIdentifier(row.getString(0)));
         for (String type : List.of("text", "anyelement")) {
             registry.addFunction(
@@ -88,6 +100,30 @@ final class SystemFunctions {
                     SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
         }
         return value;
+    }
+
+    private static Kernel createNullIfKernel(Call call, EvaluationContext context) {
+        Expression value = new ColumnReference(0, call.type());
+        Expression other = new ColumnReference(1, call.arguments().getLast().type());
+        Evaluator equality = ExpressionCompiler.compile(
+                ExpressionResolver.resolveComparison(ComparisonOperator.EQUAL, value, other), context);
+        return (arguments, rowCount) -> {
+            int[] equalRows = new int[rowCount];
+            int equalCount = equality.filter(new Batch(arguments, rowCount), equalRows);
+            if (equalCount == 0) {
+                return arguments[0];
+            }
+            boolean[] nulls = Arrays.copyOf(Objects.requireNonNullElse(arguments[0].nulls(), new boolean[0]), rowCount);
+            for (int index = 0; index < equalCount; index++) {
+                nulls[equalRows[index]] = true;
+            }
+            return switch (arguments[0]) {
+                case LongVector longs -> new LongVector(longs.values(), nulls, longs.scale());
+                case BytesVector bytes -> new BytesVector(bytes.data(), bytes.starts(), bytes.lengths(), nulls);
+                case DictionaryVector codes ->
+                    new DictionaryVector(codes.codes(), nulls, codes.dictionary(), codes.dictionarySize());
+            };
+        };
     }
 
     private static @Nullable Object findExtreme(Arguments row, int direction) {

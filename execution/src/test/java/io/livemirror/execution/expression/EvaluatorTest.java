@@ -75,7 +75,7 @@ class EvaluatorTest {
         Random random = new Random(1);
         Map<String, BinaryOperator<Numeric>> operators =
                 new TreeMap<>(Map.of("+", Numeric::add, "-", Numeric::subtract, "*", Numeric::multiply));
-        for (int round = 0; round < 3000; round++) {
+        for (int round = 0; round < 6000; round++) {
             LongVector[] columns = Stream.generate(() -> {
                         int shift = random.nextInt(Long.SIZE);
                         return new LongVector(
@@ -89,8 +89,16 @@ class EvaluatorTest {
                     })
                     .limit(2)
                     .toArray(LongVector[]::new);
-            Expression left = new ColumnReference(0, DataType.NUMERIC);
-            Expression right = new ColumnReference(1, DataType.NUMERIC);
+            Expression[] operands = {new ColumnReference(0, DataType.NUMERIC), new ColumnReference(1, DataType.NUMERIC)
+            };
+            int constantIndex = round % 3;
+            if (constantIndex < operands.length) {
+                Arrays.fill(
+                        columns[constantIndex].values(), columns[constantIndex].values()[0]);
+                operands[constantIndex] = Literals.fromVector(DataType.NUMERIC, columns[constantIndex], 0);
+            }
+            Expression left = operands[0];
+            Expression right = operands[1];
             operators.forEach((name, operator) -> assertThat(evaluate(apply(name, left, right), 5, columns))
                     .isEqualTo(IntStream.range(0, 5)
                             .mapToObj(
