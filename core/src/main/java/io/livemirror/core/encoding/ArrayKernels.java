@@ -4,6 +4,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Vector API loops over the arrays of decoded vectors. */
@@ -11,6 +12,12 @@ public final class ArrayKernels {
     static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+
+    private static final VectorSpecies<Integer> HALF_INTS =
+            VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(Long.SIZE, LONGS.vectorBitSize() / 2)));
+    public static final int LONG_LANE_COUNT = LONGS.length();
+    /** Up to this many groups, a masked pass for each is faster than a loop over rows. */
+    public static final int MAX_MASKED_GROUP_COUNT = LONG_LANE_COUNT >= 4 ? LONG_LANE_COUNT : 0;
 
     private ArrayKernels() {}
 
@@ -41,5 +48,60 @@ public final class ArrayKernels {
         for (; rowIndex < rowCount; rowIndex++) {
             target[rowIndex] = (2 * values[rowIndex] + 1) * NullFlags.countPresent(nulls, rowIndex);
         }
+    }
+
+    /**
+     * Adds the sum and the count of each of four groups from {@code firstGroupId} to its two elements of {@code cells}.
+     * Unlike a loop over rows, it does not wait for a store when consecutive rows have the same group.
+     *
+     * @param rowCount a multiple of {@link #LONG_LANE_COUNT} below 65,536
+     * @param tagBitCount 1 if {@code values} come from {@link #tagPresentValues}, otherwise 0
+     */
+    public static void sumFourGroups(
+            int[] groupIds, long[] values, int rowCount, int tagBitCount, int firstGroupId, long[] cells) {
+        LongVector sums0 = LongVector.zero(LONGS);
+        LongVector sums1 = LongVector.zero(LONGS);
+        LongVector sums2 = LongVector.zero(LONGS);
+        LongVector sums3 = LongVector.zero(LONGS);
+        // Each lane holds four counts of 16 bits.
+        LongVector counts = LongVector.zero(LONGS);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex += LONGS.length()) {
+            LongVector ids = ((LongVector) IntVector.fromArray(HALF_INTS, groupIds, rowIndex)
+                            .convertShape(VectorOperators.I2L, LONGS, 0))
+                    .sub(firstGroupId);
+            LongVector tagged = LongVector.fromArray(LONGS, values, rowIndex);
+            LongVector addends = tagged.lanewise(VectorOperators.ASHR, tagBitCount);
+            sums0 = sums0.add(addends, ids.eq(0));
+            sums1 = sums1.add(addends, ids.eq(1));
+            sums2 = sums2.add(addends, ids.eq(2));
+            sums3 = sums3.add(addends, ids.eq(3));
+            LongVector increments = tagged.or(1L - tagBitCount)
+                    .and(1)
+                    .lanewise(VectorOperators.LSHL, ids.lanewise(VectorOperators.LSHL, 4));
+            counts = counts.add(increments, ids.and(~3L).eq(0));
+        }
+        long packedCounts = counts.reduceLanes(VectorOperators.ADD);
+        int offset = 2 * firstGroupId;
+        cells[offset] += sums0.reduceLanes(VectorOperators.ADD);
+        cells[offset + 2] += sums1.reduceLanes(VectorOperators.ADD);
+        cells[offset + 4] += sums2.reduceLanes(VectorOperators.ADD);
+        cells[offset + 6] += sums3.reduceLanes(VectorOperators.ADD);
+        for (int index = 0; index < 4; index++) {
+            cells[offset + 2 * index + 1] += packedCounts >>> (Short.SIZE * index) & 0xFFFF;
+        }
+    }
+
+    /** Returns how many of the first {@code rowCount} elements of {@code groupIds} equal {@code groupId}. */
+    public static int countGroup(int[] groupIds, int rowCount, int groupId) {
+        IntVector counts = IntVector.zero(INTS);
+        int rowIndex = 0;
+        for (; rowIndex < INTS.loopBound(rowCount); rowIndex += INTS.length()) {
+            counts = counts.add(1, IntVector.fromArray(INTS, groupIds, rowIndex).eq(groupId));
+        }
+        int count = counts.reduceLanes(VectorOperators.ADD);
+        for (; rowIndex < rowCount; rowIndex++) {
+            count += groupIds[rowIndex] == groupId ? 1 : 0;
+        }
+        return count;
     }
 }

@@ -3,8 +3,8 @@ package io.livemirror.core.encoding;
 import io.livemirror.core.encoding.BlockHeader.Encoding;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -51,19 +51,18 @@ public final class BlockEncoder {
             isDictionaryClosed = true;
             interner = null;
         }
-        return encodeBytes(
-                vector instanceof DictionaryVector coded ? coded.flatten(rowCount) : (BytesVector) vector, rowCount);
+        return encodeBytes(Vectors.toBytes(vector, rowCount), rowCount);
     }
 
     private @Nullable EncodedBlock tryEncodeCodes(ColumnVector vector, int rowCount) {
         if (interner == null) {
-            interner = new StringInterner();
+            interner = new StringInterner(0);
         }
         Workspace workspace = WORKSPACES.get();
         interner.internRows(vector, rowCount, workspace.codes);
         if (interner.getSize() == 0) {
-            // A dictionary vector needs an entry even if all its rows are null.
-            interner.internValue(new byte[0], 0, 0);
+            // All rows are null, and a dictionary vector needs an entry.
+            return encodeBytes(Vectors.toBytes(vector, rowCount), rowCount);
         }
         int valueCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -15,27 +15,36 @@ public final class ConstantColumn implements EncodedColumn {
     private final int rowCount;
     private final ColumnBlock block;
 
-    private ConstantColumn(DataType type, int rowCount, ColumnStatistics statistics, byte[] bytes) {
+    private ConstantColumn(DataType type, int rowCount, ColumnBlock block) {
         this.type = type;
         this.rowCount = rowCount;
-        PackedBlock values = new PackedBlock(FULL_NULL_BITMAP, BLOCK_ROW_COUNT, 0, statistics);
-        block = type.getPhysicalType() == PhysicalType.LONG
-                ? values
-                : new DictionaryBlock(
-                        values, new Dictionary(new BytesVector(bytes, new int[1], new int[] {bytes.length}, null), 1));
+        this.block = block;
     }
 
     public static ConstantColumn ofNull(DataType type, int rowCount) {
         return new ConstantColumn(
-                type, rowCount, new ColumnStatistics(Long.MAX_VALUE, Long.MIN_VALUE, true), new byte[0]);
+                type,
+                rowCount,
+                type.getPhysicalType() == PhysicalType.LONG
+                        ? new PackedBlock(
+                                FULL_NULL_BITMAP,
+                                BLOCK_ROW_COUNT,
+                                0,
+                                new ColumnStatistics(Long.MAX_VALUE, Long.MIN_VALUE, true))
+                        : new BytesBlock(FULL_NULL_BITMAP, BLOCK_ROW_COUNT, 0, 0, new ColumnStatistics(0, 0, true)));
     }
 
     public static ConstantColumn ofLong(DataType type, long value, int rowCount) {
-        return new ConstantColumn(type, rowCount, new ColumnStatistics(value, value, false), new byte[0]);
+        return new ConstantColumn(type, rowCount, createConstantBlock(value));
     }
 
     public static ConstantColumn ofBytes(DataType type, byte[] value, int rowCount) {
-        return new ConstantColumn(type, rowCount, new ColumnStatistics(0, 0, false), value);
+        Dictionary dictionary = new Dictionary(new BytesVector(value, new int[1], new int[] {value.length}, null), 1);
+        return new ConstantColumn(type, rowCount, new DictionaryBlock(createConstantBlock(0), dictionary));
+    }
+
+    private static PackedBlock createConstantBlock(long value) {
+        return new PackedBlock(MemorySegment.NULL, BLOCK_ROW_COUNT, 0, new ColumnStatistics(value, value, false));
     }
 
     @Override

@@ -3,7 +3,7 @@ package io.livemirror.core.encoding;
 import io.livemirror.core.vector.BytesVector;
 import java.util.Arrays;
 
-/** The distinct strings of a column's dictionary blocks, in order of first appearance. Immutable. */
+/** The distinct strings of a column's dictionary blocks, in order of first appearance. Each is a value of the column. Immutable. */
 public record Dictionary(BytesVector values, int size) {
     public boolean equalsEntry(int code, byte[] data, int start, int length) {
         int entryStart = values.starts()[code];

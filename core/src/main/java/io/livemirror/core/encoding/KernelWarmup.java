@@ -29,7 +29,7 @@ public final class KernelWarmup {
     private final BlockSelection selection = new BlockSelection();
     private final VectorBuffer longBuffer = new VectorBuffer(DataType.BIGINT);
     private final VectorBuffer textBuffer = new VectorBuffer(DataType.TEXT);
-    private final StringInterner interner = new StringInterner();
+    private final StringInterner interner = new StringInterner(0);
     private final long[] longs = new long[BLOCK_ROW_COUNT];
     private final int[] codes = new int[BLOCK_ROW_COUNT];
     private final byte[] matches = new byte[2 * Long.SIZE];
@@ -81,6 +81,8 @@ public final class KernelWarmup {
             packed.decodeSelected(selection, longBuffer);
             // A count that varies also compiles the kernel's remainder loop.
             ArrayKernels.tagPresentValues(longs, nulls, random.nextInt(1, 256), longs);
+            ArrayKernels.sumFourGroups(codes, longs, 256, 1, 0, longs);
+            ArrayKernels.countGroup(codes, random.nextInt(1, 256), 0);
             packed.filterRange(1, packed.statistics().maximum() - 1, random.nextBoolean(), selection);
             if (packed.width() == 1) {
                 selection.getRowIndexes();

@@ -20,9 +20,9 @@ public final class StringInterner {
     private BytesVector values = (BytesVector) entries.toVector();
     private Dictionary dictionary = new Dictionary(values, 0);
     /** Open addressing; a slot holds 32 hash bits above a code plus one, or 0. */
-    private long[] slots = new long[32];
+    private long[] slots;
     /** By code plus one: a string of under 8 bytes with its length and the sign bit, or else its length and start. */
-    private long[] descriptors = new long[slots.length / 2 + 1];
+    private long[] descriptors;
     /** Keeps the compiler from removing the loads that only fill the cache. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchedBits;
@@ -30,6 +30,11 @@ public final class StringInterner {
     private @Nullable BytesVector translatedDictionary;
     /** For each entry of {@link #translatedDictionary}, its code plus one, or 0 if it has not been seen. */
     private int[] translatedCodes = {};
+
+    public StringInterner(int expectedSize) {
+        slots = new long[Integer.highestOneBit(Math.max(expectedSize, 8)) * 4];
+        descriptors = new long[slots.length / 2 + 1];
+    }
 
     public int getSize() {
         return entries.getRowCount();

@@ -119,6 +119,16 @@ class EncodedColumnTest {
     }
 
     @Test
+    void dictionaryHoldsOnlyValuesOfColumn() {
+        AppendableColumn column = new AppendableColumn(DataType.TEXT, Arena.ofAuto());
+        Object[] values = new Object[2 * BLOCK_ROW_COUNT];
+        values[BLOCK_ROW_COUNT + 1] = "value";
+        column.append(Values.createVector(DataType.TEXT, values, values.length), 0, values.length);
+        assertThat(((DictionaryBlock) column.getBlock(1)).dictionary().size()).isEqualTo(1);
+        assertThat(RandomColumn.decodeAll(column)).containsExactly(values);
+    }
+
+    @Test
     void adapterSuppliesDefaultsAndWidensTypes() {
         assertThat(RandomColumn.decodeAll(adaptColumn(null, DataType.INTEGER, "5")))
                 .containsExactly(5L, 5L, 5L);

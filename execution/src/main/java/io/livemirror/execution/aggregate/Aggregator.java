@@ -23,15 +23,19 @@ final class Aggregator {
     private final Accumulator[] accumulators;
 
     Aggregator(AggregateLayout layout) {
+        this(layout, 0);
+    }
+
+    Aggregator(AggregateLayout layout, int expectedGroupCount) {
         calls = layout.calls();
         groupColumns = toArray(layout.groupColumns());
-        groups = new GroupTable(layout.getKeyTypes());
+        groups = new GroupTable(layout.getKeyTypes(), expectedGroupCount);
         argumentColumns = new int[calls.size()][];
         accumulators = new Accumulator[calls.size()];
         for (int index = 0; index < accumulators.length; index++) {
             argumentColumns[index] = toArray(Accumulators.listInputColumns(calls.get(index)));
             accumulators[index] = Accumulators.create(calls.get(index), layout.inputTypes(), layout.context());
-            accumulators[index].ensureCapacity(getGroupCount());
+            accumulators[index].ensureCapacity(Math.max(expectedGroupCount, getGroupCount()));
         }
     }
 

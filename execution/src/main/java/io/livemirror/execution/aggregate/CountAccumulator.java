@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.encoding.ArrayKernels;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -8,16 +9,27 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code count(*)} and {@code count(value)}. */
 final class CountAccumulator implements Accumulator {
+    private static final int MIN_MASKED_ROW_COUNT = 128;
+
     private long[] counts = {};
+    private int groupCount;
 
     @Override
     public void ensureCapacity(int groupCount) {
+        this.groupCount = Math.max(this.groupCount, groupCount);
         counts = GroupArrays.ensureLength(counts, groupCount);
     }
 
     @Override
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
-        addToCounts(groupIds, getNulls(arguments), rowCount, 1);
+        boolean[] nulls = getNulls(arguments);
+        if (nulls == null && groupCount <= ArrayKernels.MAX_MASKED_GROUP_COUNT && rowCount >= MIN_MASKED_ROW_COUNT) {
+            for (int groupId = 0; groupId < groupCount; groupId++) {
+                counts[groupId] += ArrayKernels.countGroup(groupIds, rowCount, groupId);
+            }
+        } else {
+            addToCounts(groupIds, nulls, rowCount, 1);
+        }
     }
 
     @Override

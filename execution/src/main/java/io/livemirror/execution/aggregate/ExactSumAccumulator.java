@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ExactSumAccumulator implements Accumulator {
     private static final int NO_SCALE = -1;
     private static final int REMAINDER_BYTES = 128;
+    private static final int MIN_MASKED_ROW_COUNT = 128;
     /** The lowest magnitude that a numeric vector cannot hold as a long. */
     private static final long MAX_UNSCALED = Numeric.getPowerOfTen(DataType.MAX_LONG_PRECISION);
 
@@ -35,6 +36,7 @@ final class ExactSumAccumulator implements Accumulator {
     /** Each group's sum and count are adjacent, so that a row touches one cache line. */
     private long[] cells = {};
 
+    private int groupCount;
     private int scale = NO_SCALE;
     /** A lower bound of the distance of every long sum from overflow. Checked additions set it to 0. */
     private long remainingMagnitude = Long.MAX_VALUE;
@@ -49,6 +51,7 @@ final class ExactSumAccumulator implements Accumulator {
 
     @Override
     public void ensureCapacity(int groupCount) {
+        this.groupCount = Math.max(this.groupCount, groupCount);
         cells = GroupArrays.ensureLength(cells, 2L * groupCount);
     }
 
@@ -71,10 +74,28 @@ final class ExactSumAccumulator implements Accumulator {
                     addLong(groupIds[rowIndex], values[rowIndex], 1, readsNumerics);
                 }
             }
-        } else if (nulls == null) {
-            addSmallLongs(cells, groupIds, values, rowCount);
         } else {
-            addTaggedLongs(cells, groupIds, tagPresentValues(values, nulls, rowCount), rowCount);
+            addSmallLongs(
+                    groupIds,
+                    nulls == null ? values : tagPresentValues(values, nulls, rowCount),
+                    nulls != null,
+                    rowCount);
+        }
+    }
+
+    private void addSmallLongs(int[] groupIds, long[] values, boolean isTagged, int rowCount) {
+        int from = 0;
+        if (groupCount <= ArrayKernels.MAX_MASKED_GROUP_COUNT && rowCount >= MIN_MASKED_ROW_COUNT) {
+            from = Math.min(rowCount, Short.MAX_VALUE) & -ArrayKernels.LONG_LANE_COUNT;
+            cells = GroupArrays.ensureLength(cells, 2L * ArrayKernels.MAX_MASKED_GROUP_COUNT);
+            for (int firstGroupId = 0; firstGroupId < groupCount; firstGroupId += 4) {
+                ArrayKernels.sumFourGroups(groupIds, values, from, isTagged ? 1 : 0, firstGroupId, cells);
+            }
+        }
+        if (isTagged) {
+            addTaggedLongs(cells, groupIds, values, from, rowCount);
+        } else {
+            addPlainLongs(cells, groupIds, values, from, rowCount);
         }
     }
 
@@ -89,8 +110,8 @@ final class ExactSumAccumulator implements Accumulator {
         return fits;
     }
 
-    private static void addSmallLongs(long[] cells, int[] groupIds, long[] values, int rowCount) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+    private static void addPlainLongs(long[] cells, int[] groupIds, long[] values, int from, int rowCount) {
+        for (int rowIndex = from; rowIndex < rowCount; rowIndex++) {
             int offset = 2 * groupIds[rowIndex];
             cells[offset] += values[rowIndex];
             cells[offset + 1]++;
@@ -103,8 +124,8 @@ final class ExactSumAccumulator implements Accumulator {
         return tagged;
     }
 
-    private static void addTaggedLongs(long[] cells, int[] groupIds, long[] tagged, int rowCount) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+    private static void addTaggedLongs(long[] cells, int[] groupIds, long[] tagged, int from, int rowCount) {
+        for (int rowIndex = from; rowIndex < rowCount; rowIndex++) {
             int offset = 2 * groupIds[rowIndex];
             long value = tagged[rowIndex];
             cells[offset] += value >> 1;
@@ -129,33 +150,6 @@ final class ExactSumAccumulator implements Accumulator {
             cells[offset] = value;
             cells[offset + 1] = count;
         }
-    }
-
-    @Override
-    public void addRowsToFirstGroup(int[] groupIds, ColumnVector[] arguments, int rowCount) {
-        if (!(arguments[0] instanceof LongVector longs)
-                || !acceptScale(longs, rowCount)
-                || !reserveMagnitude(longs.values(), rowCount)) {
-            addRows(groupIds, arguments, rowCount);
-            return;
-        }
-        long[] values = longs.values();
-        boolean[] nulls = longs.nulls();
-        long sum = 0;
-        long count = nulls == null ? rowCount : 0;
-        if (nulls == null) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                sum += values[rowIndex];
-            }
-        } else {
-            long[] tagged = tagPresentValues(values, nulls, rowCount);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                sum += tagged[rowIndex] >> 1;
-                count += tagged[rowIndex] & 1;
-            }
-        }
-        cells[0] += sum;
-        cells[1] += count;
     }
 
     @Override

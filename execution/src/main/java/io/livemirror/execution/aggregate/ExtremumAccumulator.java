@@ -1,16 +1,18 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import java.util.Arrays;
 
 /**
- * {@code min} and {@code max}, and thereby {@code bool_and} and {@code bool_or}. Longs of one scale that sort as integers
+ * {@code min} and {@code max}, and thereby {@code bool_and} and {@code bool_or}. Longs of one scale
  * are kept in an array; any other value is kept as a vector of one row.
  */
 final class ExtremumAccumulator implements Accumulator {
@@ -18,6 +20,7 @@ final class ExtremumAccumulator implements Accumulator {
     private static final int VECTOR_OVERHEAD_BYTES = 112;
 
     private final DataType type;
+    private final boolean isOrderedByBytes;
     /** XOR with all ones reverses the order, so that one loop computes the maximum or the minimum. */
     private final long orderMask;
 
@@ -29,6 +32,7 @@ final class ExtremumAccumulator implements Accumulator {
     ExtremumAccumulator(DataType type, boolean isMaximum) {
         this.type = type;
         orderMask = isMaximum ? 0 : -1;
+        isOrderedByBytes = type.kind() != TypeKind.NUMERIC && ValueOrder.isIdentity(type);
     }
 
     @Override
@@ -42,13 +46,16 @@ final class ExtremumAccumulator implements Accumulator {
     @Override
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         if (arguments[0] instanceof LongVector longs && acceptLongs(longs)) {
-            addLongs(groupIds, longs, rowCount);
+            addLongs(groupIds, convertKeys(longs, rowCount), rowCount);
             return;
         }
         ColumnVector vector = arguments[0];
+        // PostgreSQL keeps the last of equal values, which matters if they can differ, as 1.0 and 1.00 do.
+        int minimumOrder = isOrderedByBytes ? 1 : 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             ColumnVector current = others.findState(groupIds[rowIndex]);
-            if (!vector.isNull(rowIndex) && (current == null || isAtLeastAsExtreme(vector, rowIndex, current))) {
+            if (!vector.isNull(rowIndex)
+                    && (current == null || compareExtremes(vector, rowIndex, current) >= minimumOrder)) {
                 replaceOther(groupIds[rowIndex], vector, rowIndex);
             }
         }
@@ -79,7 +86,7 @@ final class ExtremumAccumulator implements Accumulator {
             addRows(groupIds, arguments, rowCount);
             return;
         }
-        long[] values = longs.values();
+        long[] values = convertKeys(longs, rowCount).values();
         long mask = orderMask;
         long maximum = maximums[0];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -93,7 +100,9 @@ final class ExtremumAccumulator implements Accumulator {
     @Override
     public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         ColumnVector vector = arguments[0];
-        long[] longs = vector instanceof LongVector values && acceptLongs(values) ? values.values() : null;
+        long[] longs = vector instanceof LongVector values && acceptLongs(values)
+                ? convertKeys(values, rowCount).values()
+                : null;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int groupId = groupIds[rowIndex];
             if (vector.isNull(rowIndex)) {
@@ -104,23 +113,43 @@ final class ExtremumAccumulator implements Accumulator {
                 if ((longs[rowIndex] ^ orderMask) >= maximums[groupId]) {
                     return false;
                 }
-            } else if (other == null || hasLong[groupId] || isAtLeastAsExtreme(vector, rowIndex, other)) {
+            } else if (other == null || hasLong[groupId] || compareExtremes(vector, rowIndex, other) >= 0) {
                 return false;
             }
         }
         return true;
     }
 
+    /** Converts doubles to longs of the same order. It keeps the sign of zero, so that it can be undone. */
+    private LongVector convertKeys(LongVector vector, int rowCount) {
+        if (!type.kind().isFloatingPoint()) {
+            return vector;
+        }
+        long[] keys = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            keys[rowIndex] =
+                    invertIfNegative(Double.doubleToLongBits(Double.longBitsToDouble(vector.values()[rowIndex])));
+        }
+        return new LongVector(keys, vector.nulls());
+    }
+
+    private static long invertIfNegative(long bits) {
+        return bits ^ ((bits >> 63) >>> 1);
+    }
+
     private boolean acceptLongs(LongVector vector) {
-        if (scale == NO_SCALE && !type.kind().isFloatingPoint()) {
+        if (scale == NO_SCALE) {
             scale = vector.scale();
         }
         return scale == vector.scale();
     }
 
-    private boolean isAtLeastAsExtreme(ColumnVector vector, int rowIndex, ColumnVector current) {
-        int order = ValueOrder.compare(type, vector, rowIndex, current, 0);
-        return orderMask == 0 ? order >= 0 : order <= 0;
+    /** Returns a positive number if a row is more extreme than {@code current}, and 0 if they are equal. */
+    private int compareExtremes(ColumnVector vector, int rowIndex, ColumnVector current) {
+        int order = isOrderedByBytes
+                ? KeyComparisons.compareValues(vector, rowIndex, current, 0)
+                : ValueOrder.compare(type, vector, rowIndex, current, 0);
+        return orderMask == 0 ? order : -order;
     }
 
     private void replaceOther(int groupId, ColumnVector vector, int rowIndex) {
@@ -139,7 +168,8 @@ final class ExtremumAccumulator implements Accumulator {
         boolean[] nulls = new boolean[count];
         for (int index = 0; index < count; index++) {
             nulls[index] = !hasLong[firstGroupId + index];
-            values[index] = nulls[index] ? 0 : maximums[firstGroupId + index] ^ orderMask;
+            long key = nulls[index] ? 0 : maximums[firstGroupId + index] ^ orderMask;
+            values[index] = type.kind().isFloatingPoint() ? invertIfNegative(key) : key;
         }
         LongVector longs = new LongVector(values, nulls, Math.max(scale, 0));
         if (others.isEmpty() && scale != NO_SCALE) {
@@ -148,7 +178,7 @@ final class ExtremumAccumulator implements Accumulator {
         VectorBuilder results = new VectorBuilder(type, count);
         for (int index = 0; index < count; index++) {
             ColumnVector other = others.findState(firstGroupId + index);
-            if (other == null || (!nulls[index] && isAtLeastAsExtreme(longs, index, other))) {
+            if (other == null || (!nulls[index] && compareExtremes(longs, index, other) > 0)) {
                 results.appendValue(longs, index);
             } else {
                 results.appendValue(other, 0);

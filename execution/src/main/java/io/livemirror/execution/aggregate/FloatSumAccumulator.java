@@ -52,6 +52,24 @@ final class FloatSumAccumulator implements Accumulator {
         }
     }
 
+    @Override
+    public void addRowsToFirstGroup(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        LongVector vector = (LongVector) arguments[0];
+        if (!isSinglePrecision && vector.nulls() == null) {
+            long[] values = vector.values();
+            double sum = sums[0];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                sum += Double.longBitsToDouble(values[rowIndex]);
+            }
+            if (Double.isFinite(sum)) {
+                sums[0] = sum;
+                counts[0] += rowCount;
+                return;
+            }
+        }
+        addRows(groupIds, arguments, rowCount);
+    }
+
     private void addValue(int groupId, long bits, long count) {
         double sum = addChecked(sums[groupId], Double.longBitsToDouble(bits));
         if (isSinglePrecision) {

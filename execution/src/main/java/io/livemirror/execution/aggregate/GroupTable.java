@@ -25,6 +25,7 @@ final class GroupTable {
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
     private final KeyColumn[] columns;
+    private final int expectedGroupCount;
     private int groupCount;
     /** The range of each key in the direct index, or null while the table hashes. */
     private KeyRange @Nullable [] ranges;
@@ -48,8 +49,10 @@ final class GroupTable {
         }
     }
 
-    GroupTable(List<DataType> types) {
-        columns = types.stream().map(KeyColumn::new).toArray(KeyColumn[]::new);
+    GroupTable(List<DataType> types, int expectedGroupCount) {
+        this.expectedGroupCount = expectedGroupCount;
+        columns = new KeyColumn[types.size()];
+        Arrays.setAll(columns, index -> new KeyColumn(types.get(index), expectedGroupCount, types.size() == 1));
     }
 
     int getGroupCount() {
@@ -112,7 +115,7 @@ final class GroupTable {
         if (slotCount <= Math.clamp(slotsPerGroup * groupCount, MIN_DIRECT_LIMIT, MAX_DIRECT_LIMIT)) {
             buildDirectIndex(required, (int) slotCount);
         } else {
-            buildHashTable(groupCount + rowCount);
+            buildHashTable(Math.max(expectedGroupCount, groupCount + rowCount));
         }
     }
 

@@ -18,7 +18,14 @@ import org.jspecify.annotations.Nullable;
  * has no mergeable state, the input rows are partitioned instead.
  */
 final class HashAggregation implements BlockingOperator {
-    private static final int MAX_THREAD_GROUP_COUNT = 1 << 19;
+    /** A table of this many groups fits the L2 cache. That is enough if equal keys are adjacent, or never repeat. */
+    private static final int INITIAL_GROUP_LIMIT = 30_000;
+
+    private static final int MAX_GROUP_LIMIT = 64 * INITIAL_GROUP_LIMIT;
+    /** If more of the groups that a thread moves out have been moved out before, its table is too small. */
+    private static final double MAX_REPEATED_FRACTION = 0.2;
+
+    private static final int MAX_PRESIZED_GROUP_COUNT = 1 << 17;
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 1 << 14;
     /** Smaller tables are not reserved, so that they need no atomic operation and never have to spill. */
     private static final int MIN_RESERVED_BYTES = 1 << 17;
@@ -104,7 +111,9 @@ final class HashAggregation implements BlockingOperator {
                 dividePartition(rows, partitionIndex, output);
                 return;
             }
-            Aggregator aggregator = new Aggregator(layout);
+            long expectedGroupCount = hasMergeableStates ? rows.getRowCount(partitionIndex) : 0;
+            Aggregator aggregator =
+                    new Aggregator(layout, (int) Math.min(expectedGroupCount, MAX_PRESIZED_GROUP_COUNT));
             rows.drainPartition(partitionIndex, batch -> {
                 if (hasMergeableStates) {
                     aggregator.mergeStates(batch);
@@ -136,6 +145,8 @@ final class HashAggregation implements BlockingOperator {
     /** One thread's table, and its buffers for the partitions. */
     private final class ThreadSink implements BatchSink {
         private Aggregator aggregator = new Aggregator(layout);
+        private final RepetitionSample sample = new RepetitionSample();
+        private int groupLimit = INITIAL_GROUP_LIMIT;
         private @Nullable MemoryReservation reservation;
         private PartitionedRows.@Nullable Writer writer;
 
@@ -150,9 +161,17 @@ final class HashAggregation implements BlockingOperator {
             } else {
                 aggregator.addRows(batch);
             }
-            if (!layout.groupColumns().isEmpty()
-                    && (aggregator.getGroupCount() > MAX_THREAD_GROUP_COUNT || !tryReserve())) {
+            if (layout.groupColumns().isEmpty()) {
+                return;
+            }
+            if (!tryReserve()) {
                 moveToPartitions();
+            } else if (aggregator.getGroupCount() > groupLimit) {
+                moveStates();
+                if (sample.takeRepeatedFraction() > MAX_REPEATED_FRACTION) {
+                    groupLimit = Math.min(4 * groupLimit, MAX_GROUP_LIMIT);
+                }
+                aggregator = new Aggregator(layout, INITIAL_GROUP_LIMIT + Batch.TARGET_ROW_COUNT);
             }
         }
 
@@ -181,9 +200,16 @@ final class HashAggregation implements BlockingOperator {
             return writer;
         }
 
+        private void moveStates() {
+            aggregator.writeOutput(true, states -> {
+                getWriter().appendRows(states);
+                getWriter().sampleLastRows(states.rowCount(), sample);
+            });
+        }
+
         void moveToPartitions() {
             if (hasMergeableStates && aggregator.getGroupCount() > 0) {
-                aggregator.writeOutput(true, getWriter()::appendRows);
+                moveStates();
                 aggregator = new Aggregator(layout);
             }
             if (reservation != null) {

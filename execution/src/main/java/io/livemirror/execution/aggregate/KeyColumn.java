@@ -28,7 +28,7 @@ final class KeyColumn {
 
     private @Nullable Long2LongHashMap numericCodes;
     private int numericScale;
-    private long[] groupKeys = {};
+    private long[] groupKeys;
     private boolean @Nullable [] groupNulls;
 
     /** The keys of one batch. Strings have {@code codes}, in which null is -1; other types have {@code longs}. */
@@ -42,9 +42,12 @@ final class KeyColumn {
         }
     }
 
-    KeyColumn(DataType type) {
+    KeyColumn(DataType type, int expectedGroupCount, boolean isOnlyKey) {
+        groupKeys = new long[expectedGroupCount];
         this.type = type;
-        interner = type.getPhysicalType() == PhysicalType.LONG ? null : new StringInterner();
+        interner = type.getPhysicalType() == PhysicalType.LONG
+                ? null
+                : new StringInterner(isOnlyKey ? expectedGroupCount : 0);
         representatives = ValueOrder.isIdentity(type) ? null : new VectorBuilder(type);
     }
 
@@ -109,7 +112,9 @@ final class KeyColumn {
     }
 
     void addGroup(int groupId, Input input, int rowIndex) {
-        groupKeys = GroupArrays.ensureLength(groupKeys, groupId + 1L);
+        if (groupId == groupKeys.length) {
+            groupKeys = GroupArrays.ensureLength(groupKeys, groupId + 1L);
+        }
         groupKeys[groupId] = input.getKey(rowIndex);
         if (groupNulls != null || input.isNull(rowIndex)) {
             groupNulls = GroupArrays.ensureLength(groupNulls == null ? new boolean[0] : groupNulls, groupKeys.length);

@@ -29,7 +29,7 @@ final class PartitionedRows implements AutoCloseable {
     private final List<List<Chunk>> partitions = new ArrayList<>();
     private @Nullable SpillFile spillFile;
 
-    private record Chunk(Supplier<Batch> rows, long byteCount, boolean isInMemory) {}
+    private record Chunk(Supplier<Batch> rows, int rowCount, long byteCount, boolean isInMemory) {}
 
     /** Each {@code level} uses other hash bits, so it divides a partition of the level before. Only level 0 uses memory. */
     PartitionedRows(List<DataType> types, List<Integer> keyColumns, int level, OperatorContext context) {
@@ -58,6 +58,12 @@ final class PartitionedRows implements AutoCloseable {
     synchronized long getByteCount(int partitionIndex) {
         return partitions.get(partitionIndex).stream()
                 .mapToLong(Chunk::byteCount)
+                .sum();
+    }
+
+    synchronized long getRowCount(int partitionIndex) {
+        return partitions.get(partitionIndex).stream()
+                .mapToLong(Chunk::rowCount)
                 .sum();
     }
 
@@ -95,7 +101,7 @@ final class PartitionedRows implements AutoCloseable {
             if (level == 0
                     && reservedBytes <= reservation.getLimitBytes() / 3
                     && reservation.tryResize(reservedBytes)) {
-                partitions.get(partitionIndex).add(new Chunk(() -> rows, byteCount, true));
+                partitions.get(partitionIndex).add(new Chunk(() -> rows, rows.rowCount(), byteCount, true));
                 return;
             }
             if (spillFile == null) {
@@ -106,7 +112,9 @@ final class PartitionedRows implements AutoCloseable {
         int batchIndex = file.appendBatch(rows);
         context.addCounter("Rows spilled", rows.rowCount());
         synchronized (this) {
-            partitions.get(partitionIndex).add(new Chunk(() -> file.readBatch(batchIndex), byteCount, false));
+            partitions
+                    .get(partitionIndex)
+                    .add(new Chunk(() -> file.readBatch(batchIndex), rows.rowCount(), byteCount, false));
         }
     }
 
@@ -146,6 +154,13 @@ final class PartitionedRows implements AutoCloseable {
                     appendToPartition(index, batch, start, ends[index] - start);
                 }
                 start = ends[index];
+            }
+        }
+
+        /** Passes the key hashes of the last {@code rowCount} appended rows to {@code sample}. */
+        void sampleLastRows(int rowCount, RepetitionSample sample) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                sample.offerHash(hashes[rowIndex]);
             }
         }
 
