@@ -37,6 +37,7 @@ final class DateTimeParser {
     private @Nullable ZoneId zone;
     private String meridiem = "";
     private boolean isBeforeChrist;
+    private boolean hasWeekday;
 
     private DateTimeParser(TypeKind kind, String text) {
         this.kind = kind;
@@ -94,6 +95,10 @@ final class DateTimeParser {
                 setTime(token.group("hour"), token.group("minute"), token.group("second"), fraction);
             }
         } else if (token.group("date") != null) {
+            if (timeMicros != UNSET || hasWeekday || isBeforeChrist || !meridiem.isEmpty()) {
+                // Only a time zone may precede a date whose fields are joined by separators.
+                throw createInvalidSyntax();
+            }
             for (String part : token.group("date").split("[-/.]", -1)) {
                 if (Character.isDigit(part.charAt(0))) {
                     dateNumbers.add(part);
@@ -145,9 +150,7 @@ final class DateTimeParser {
                     SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
                     "time zone displacement out of range: \"" + text + "\"");
         }
-        if (timeMicros == UNSET && dateNumbers.size() + Integer.signum(namedMonth) < 3) {
-            throw createInvalidSyntax();
-        }
+
         long seconds = hour * 3600 + minute * 60 + second;
         setZone(TimeZones.createOffset(token.group("sign").equals("-") ? -seconds : seconds));
     }
@@ -165,14 +168,16 @@ final class DateTimeParser {
         switch (word) {
             case "am", "pm" -> meridiem = word;
             case "bc" -> isBeforeChrist = true;
-            case "ad", "at", "on", "tues", "weds", "thur", "thurs" -> {}
+            case "ad", "at", "on" -> {}
+            case "tues", "weds", "thur", "thurs" -> hasWeekday = true;
             case "now", "today", "tomorrow", "yesterday", "j", "jd", "julian", "dst" -> throw createUnsupported();
             default -> {
-                if (Arrays.stream(DayOfWeek.values()).noneMatch(day -> matchesName(word, day.name()))) {
-                    if (!TimeZones.isZoneName(word)) {
-                        throw createInvalidSyntax();
-                    }
+                if (Arrays.stream(DayOfWeek.values()).anyMatch(day -> matchesName(word, day.name()))) {
+                    hasWeekday = true;
+                } else if (TimeZones.isZoneName(word)) {
                     setZone(TimeZones.resolveAbbreviationOrZone(word));
+                } else {
+                    throw createInvalidSyntax();
                 }
             }
         }

@@ -20,7 +20,8 @@ public final class IntervalParser {
               (?<sign>[+-])?\\s*+(?:
                 (?<hour>\\d++):(?<minute>\\d++)(?::(?<second>\\d++))?(?<secondFraction>\\.\\d*+)?
               | (?<year>\\d++)-(?<month>\\d++)(?!-)
-              | (?=\\.?\\d)(?<whole>\\d*+)(?<fraction>\\.\\d*+)?+(?!-)\\s*+(?<unit>[a-z]++)?)
+              | (?=\\.?\\d)(?<whole>\\d*+)(?<fraction>\\.\\d*+)?+(?!-)
+              )\\s*+(?<unit>(?!ago)[a-z]++)?
             | (?<ago>ago)$
             )[\\s,]*+""", Pattern.COMMENTS);
     private static final Pattern ISO_FIELD = Pattern.compile("(T?)(-?)(?=\\.?\\d)(\\d*+)(\\.\\d*+)?([YMWDHS])");
@@ -109,6 +110,9 @@ public final class IntervalParser {
         long direction = 1;
         for (MatchResult token : tokens.reversed()) {
             long sign = "-".equals(token.group("sign")) ? -direction : direction;
+            if (token.group("unit") != null && TimeUnit.findByName(token.group("unit")) == null) {
+                throw createInvalidSyntax();
+            }
             if (token.group("ago") != null) {
                 direction = -1;
                 impliedUnit = null;

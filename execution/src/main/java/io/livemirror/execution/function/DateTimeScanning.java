@@ -142,6 +142,10 @@ final class DateTimeScanning {
                         length >= 4
                                 ? value
                                 : value + (value < 70 ? 2000 : value < 100 ? 1900 : value < 520 ? 2000 : 1000));
+            case "HH12", "HH24" -> {
+                setField("HH", value);
+                fields.put(keyword, value);
+            }
             default -> setField(keyword, value);
         }
     }
@@ -166,7 +170,7 @@ final class DateTimeScanning {
     }
 
     private long resolveTime() {
-        long hour = fields.getOrDefault("HH12", getField("HH24"));
+        long hour = getField("HH");
         if (fields.containsKey("HH12") || fields.containsKey("PM")) {
             if (hour < 1 || hour > 12) {
                 throw createInvalidValue("the 12-hour clock");

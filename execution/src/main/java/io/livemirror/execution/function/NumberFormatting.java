@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 final class NumberFormatting {
     private static final String LITERAL_TEXT = "((?:[ $%#:/()*+=-]|\"[^\"\\\\]*\")*+)";
     private static final Pattern TEMPLATE = Pattern.compile(
-            "(?i)(FM)?" + LITERAL_TEXT + "(FM)?(S)?([90][90,G]*+)(?:[.D]([90]++))?(S|MI)?" + LITERAL_TEXT);
+            "(?i)(FM)?" + LITERAL_TEXT + "(FM)?(S)?([90](?:[,G]?[90])*+)(?:[.D]([90]++))?(S|MI)?" + LITERAL_TEXT);
 
     private final String prefix;
     private final String suffix;
