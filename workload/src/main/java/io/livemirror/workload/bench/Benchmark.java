@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs the benchmark against a started cluster and fills its report. */
 public final class Benchmark {
     private static final long PROGRESS_INTERVAL_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
-    private static final int SAMPLES_PER_TEMPLATE = 3;
 
     private final BenchmarkSettings settings;
     private final ClusterEndpoints endpoints;
@@ -65,9 +64,7 @@ public final class Benchmark {
                         progress);
                 ResourceMonitor monitor = new ResourceMonitor(endpoints, cluster)) {
             run.loadRows();
-            run.startLoad(
-                    settings.startMicros(),
-                    settings.warmUp().plus(settings.duration()).dividedBy(SAMPLES_PER_TEMPLATE));
+            run.startLoad(settings.startMicros());
             long measurementStartMicros = run.getStartMicros() + Timestamps.toMicros(settings.warmUp());
             TimeWindow window = new TimeWindow(
                     measurementStartMicros, measurementStartMicros + Timestamps.toMicros(settings.duration()));

@@ -48,6 +48,7 @@ record PassCriteria(TimeWindow window, Report report) {
         report.putSeries("lag_p99_ms_by_minute", Arrays.stream(lagByMinute));
         report.putFigure(
                 "snapshot_age_p99_ms", Distribution.ofSnapshotAge(probes).getPercentile(99));
+        report.putFigure("probe_p99_ms", Distribution.ofLatency(probes).getPercentile(99));
         report.requireCondition(!probes.isEmpty(), "no probe was measured");
         long lateMinuteCount = Arrays.stream(lagByMinute)
                 .filter(millis -> millis >= MAX_LAG_MILLIS)

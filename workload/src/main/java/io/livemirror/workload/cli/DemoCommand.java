@@ -9,15 +9,18 @@ import io.livemirror.workload.driver.ProgressMeter;
 import io.livemirror.workload.driver.QueryDriver;
 import io.livemirror.workload.driver.QueryMix;
 import io.livemirror.workload.driver.QuerySession;
+import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +35,15 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Subcommand, Callable<Integer> {
     private static final int PREFERRED_BASE_PORT = 5440;
     private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 4;
+    private static final int MAX_WARM_UP_SECONDS = 8;
+    private static final long MIN_ROW_COUNT = 500_000;
     private static final QueryMix QUERY_MIX = new QueryMix(3, 0, 0, 0, true);
 
     @Option(
             names = "--duration",
             converter = DurationConverter.class,
             defaultValue = "30s",
-            description = "How long to run.")
+            description = "How long to run after a short warm-up.")
     Duration duration = Duration.ZERO;
 
     @Option(names = "--rate", description = "Changes per second. The default depends on the machine.")
@@ -59,7 +64,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
         Workload workload = new Workload(
                 1,
                 Math.clamp(3L * coreCount, 8, 48),
-                10 * machineRate,
+                Math.max(MIN_ROW_COUNT, 10 * machineRate),
                 rate == null ? machineRate : rate,
                 ChangeMix.DEFAULT,
                 Timestamps.getCurrentMicros());
@@ -91,16 +96,34 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
                     options.basePort(),
                     cluster.getEndpoints().httpAddresses().getFirst(),
                     QueryTemplate.STUCK_PARCELS.createQuery(0).formatSql());
-            run.startLoad(0, duration);
+            run.startLoad(0);
             ProgressMeter meter = new ProgressMeter(run);
-            for (long second = 1; second <= duration.toSeconds(); second++) {
-                Timestamps.sleepUntil(run.getStartMicros() + second * Timestamps.MICROS_PER_SECOND);
+            output.println("Warming up while the nodes compile their code");
+            warmUp(meter, session);
+            long endMicros = Timestamps.getCurrentMicros() + Timestamps.toMicros(duration);
+            for (long dueMicros = Timestamps.getCurrentMicros(); dueMicros < endMicros; ) {
+                dueMicros = Math.max(dueMicros + Timestamps.MICROS_PER_SECOND, Timestamps.getCurrentMicros());
+                Timestamps.sleepUntil(dueMicros);
                 meter.finishInterval();
                 output.println(meter.formatRateAndLag() + "  " + queryStuckParcels(session));
             }
         }
         output.println("Stopped the nodes.");
         return 0;
+    }
+
+    /** Repeats the query until snapshots arrive within the freshness limit for a second, or the warm-up times out. */
+    private static void warmUp(ProgressMeter meter, QuerySession session) throws InterruptedException {
+        for (int second = 0; second < MAX_WARM_UP_SECONDS; second++) {
+            queryStuckParcels(session);
+            Thread.sleep(Duration.ofSeconds(1));
+            meter.finishInterval();
+            List<Observation> probes = meter.listObservations(QueryRole.PROBE);
+            if (!probes.isEmpty()
+                    && Distribution.ofSnapshotAge(probes).getPercentile(99) < QueryDriver.FRESHNESS_LIMIT.toMillis()) {
+                return;
+            }
+        }
     }
 
     private static String queryStuckParcels(QuerySession session) {

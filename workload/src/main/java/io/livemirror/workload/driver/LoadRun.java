@@ -33,6 +33,7 @@ public final class LoadRun implements AutoCloseable {
     private static final long ACKNOWLEDGEMENT_INTERVAL_MILLIS = 100;
     private static final long SCHEDULE_LEAD_MICROS = 200 * Timestamps.MICROS_PER_MILLI;
     private static final int AUDIT_ATTEMPT_COUNT = 3;
+    private static final long SAMPLED_ROWS_PER_MILLI = 2_000;
 
     private final ClusterEndpoints endpoints;
     private final Workload workload;
@@ -108,9 +109,12 @@ public final class LoadRun implements AutoCloseable {
     }
 
     /** Starts changes and queries at {@code agreedStartMicros}, or at once if that is 0. */
-    public void startLoad(long agreedStartMicros, Duration sampleInterval) {
+    public void startLoad(long agreedStartMicros) {
         startMicros = agreedStartMicros > 0 ? agreedStartMicros : Timestamps.getCurrentMicros() + SCHEDULE_LEAD_MICROS;
         changes.startChanges(startMicros);
+        // The oracle scans a table per sample, so the interval grows with the tables and its cost stays constant.
+        Duration sampleInterval = Duration.ofMillis(
+                Math.clamp(Math.max(workload.rowCount(), 20 * workload.rate()) / SAMPLED_ROWS_PER_MILLI, 200, 120_000));
         queries.startQueries(startMicros + SCHEDULE_LEAD_MICROS, sampleInterval);
         var _ = sampler.scheduleAtFixedRate(
                 () -> changes.getFeeds().forEach(feed -> recordAcknowledgement(feed, false)),

@@ -73,7 +73,7 @@ public final class ProgressMeter {
                                 .count(),
                         errors.size()));
         for (Observation error : errors) {
-            if (reportedErrorStates.add(error.template().getRole() + error.sqlState())) {
+            if (reportedErrorStates.add(String.valueOf(error.sqlState()))) {
                 text.append("\n        %s failed with %s: %s"
                         .formatted(error.template().getName(), error.sqlState(), error.errorMessage()));
             }

@@ -22,6 +22,7 @@ public final class QueryDriver implements AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration DASHBOARD_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final long MAX_FIRST_SAMPLE_MICROS = 20 * Timestamps.MICROS_PER_SECOND;
     private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILLI;
 
     /** A client's query with a given ordinal. */
@@ -60,7 +61,7 @@ public final class QueryDriver implements AutoCloseable {
     public void startQueries(long startMicros, Duration sampleInterval) {
         sampleIntervalMicros = Timestamps.toMicros(sampleInterval);
         for (int index = 0; index < nextSampleMicros.length(); index++) {
-            nextSampleMicros.set(index, startMicros + sampleIntervalMicros / 2);
+            nextSampleMicros.set(index, startMicros + Math.min(sampleIntervalMicros / 2, MAX_FIRST_SAMPLE_MICROS));
         }
         for (Client client : clients) {
             SplittableRandom random = new SplittableRandom(seed + threads.size());

@@ -24,7 +24,7 @@ public final class QuerySession implements AutoCloseable {
     /**
      * The settings of a session.
      *
-     * @param timeout bounds the latency from the scheduled time, in whole seconds; a later answer counts as a failure
+     * @param timeout in whole seconds; bounds both the wait behind earlier queries and the execution
      * @param maxStaleness the freshness limit, or zero
      */
     public record Settings(Duration timeout, Duration maxStaleness, boolean usesAggregateCache) {

@@ -2,7 +2,7 @@ package io.livemirror.workload.generator;
 
 /** A violation of transaction replay that a run can simulate, to show that the checker detects it. */
 public enum InjectedDefect {
-    /** A transaction's deletes become visible later than its other changes. */
+    /** A transaction's deletes and counter updates become visible later than its other changes. */
     TORN,
     /** A transaction's changes are lost. */
     SKIPPED,

@@ -3,7 +3,7 @@ package io.livemirror.workload.history;
 /**
  * An injected fault.
  *
- * @param repairedMicros when the cause was removed
+ * @param repairedMicros when the repair began: the restart, SIGCONT or end of the partition
  * @param restartMicros how long restarted nodes took to answer a query, or 0
  * @param endMicros when service was restored and the next fault could start
  */

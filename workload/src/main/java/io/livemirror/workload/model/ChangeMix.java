@@ -18,7 +18,7 @@ public record ChangeMix(
         int bulkChangeCount,
         long bulkIntervalMicros,
         boolean hasKeyChanges) {
-    public static final long FIRST_BULK_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
+    public static final long FIRST_BULK_MICROS = 35 * Timestamps.MICROS_PER_SECOND;
 
     public static final ChangeMix DEFAULT = new ChangeMix(0.3, 0.2, 0, 0, 0, 0, false);
     /** Keeps the number of live rows constant. */

@@ -42,6 +42,7 @@ final class FaultInjector {
     private final @Nullable NodeFaults nodeFaults;
     private int victimNodeId;
     private long injectedMicros;
+    private long repairedMicros;
     private long restartMicros;
 
     /** Without {@code nodeFaults}, only redelivery can be injected. */
@@ -55,6 +56,7 @@ final class FaultInjector {
         victimNodeId = victimNodeId % ManagedCluster.NODE_COUNT + 1;
         restartMicros = 0;
         injectedMicros = Timestamps.getCurrentMicros();
+        repairedMicros = injectedMicros;
         if (fault == Fault.REDELIVERY) {
             Redelivery redelivery = new Redelivery(
                     run,
@@ -67,7 +69,6 @@ final class FaultInjector {
         } else {
             injectNodeFault(fault, Objects.requireNonNull(nodeFaults));
         }
-        long repairedMicros = Timestamps.getCurrentMicros();
         awaitRecovery();
         return new FaultWindow(
                 fault.toString(), injectedMicros, repairedMicros, restartMicros, Timestamps.getCurrentMicros());
@@ -103,32 +104,41 @@ final class FaultInjector {
             case KILL -> killAndRestart(nodes);
             case PAUSE -> {
                 faults.sendSignal(victimNodeId, "STOP");
-                Thread.sleep(OUTAGE);
+                awaitOutageEnd();
                 faults.sendSignal(victimNodeId, "CONT");
             }
             case PARTITION -> {
                 faults.network().isolateNode(victimNodeId);
-                Thread.sleep(OUTAGE);
+                awaitOutageEnd();
                 faults.network().healPartition();
             }
             case EMPTY_DISK -> {
                 nodes.killNode(victimNodeId);
                 faults.deleteDisk(victimNodeId);
+                awaitOutageEnd();
                 restartVictim(nodes);
             }
             case OLD_DISK -> {
                 nodes.killNode(victimNodeId);
                 faults.backUpDisk(victimNodeId);
+                awaitOutageEnd();
                 restartVictim(nodes);
                 awaitRecovery();
                 nodes.killNode(victimNodeId);
                 faults.restoreDisk(victimNodeId);
+                awaitOutageEnd();
                 restartVictim(nodes);
             }
             case KILL_ALL -> killAllNodes(nodes);
             case KILL_DURING_LARGE_TRANSACTION -> {
                 victimNodeId = findLeaderNodeId(0);
-                Timestamps.sleepUntil(run.getStartMicros() + ChangeMix.FIRST_BULK_MICROS + BULK_KILL_DELAY_MICROS);
+                long bulkMicros = run.getStartMicros() + ChangeMix.FIRST_BULK_MICROS;
+                if (Timestamps.getCurrentMicros() > bulkMicros) {
+                    throw new LivemirrorException(
+                            SqlState.SYSTEM_ERROR,
+                            "the cluster was not healthy before the bulk transaction; use a lower --rate");
+                }
+                Timestamps.sleepUntil(bulkMicros + BULK_KILL_DELAY_MICROS);
                 killAndRestart(nodes);
             }
             case KILL_DURING_REWRITE, KILL_DURING_CHECKPOINT -> {
@@ -148,10 +158,15 @@ final class FaultInjector {
         }
     }
 
+    private void awaitOutageEnd() throws InterruptedException {
+        Thread.sleep(OUTAGE);
+        repairedMicros = Timestamps.getCurrentMicros();
+    }
+
     private void killAndRestart(LocalCluster nodes) throws IOException, InterruptedException {
         injectedMicros = Timestamps.getCurrentMicros();
         nodes.killNode(victimNodeId);
-        Thread.sleep(OUTAGE);
+        awaitOutageEnd();
         restartVictim(nodes);
     }
 
@@ -165,6 +180,7 @@ final class FaultInjector {
         nodes.kill();
         Redelivery redelivery = new Redelivery(run, run.getChanges().getFeeds());
         long savedMicros = redelivery.disconnectSources();
+        awaitOutageEnd();
         long startMicros = Timestamps.getCurrentMicros();
         nodes.start(Objects.requireNonNull(nodes.findOptions()));
         awaitFirstAnswer(startMicros);

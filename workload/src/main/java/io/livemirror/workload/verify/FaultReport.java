@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Checks a fault test's history, and measures what each fault cost the clients. */
 public record FaultReport(History history, PrintStream progress) {
@@ -39,14 +40,21 @@ public record FaultReport(History history, PrintStream progress) {
         List<Gap> gaps = listGaps();
         Map<String, Object> figuresByFault = new LinkedHashMap<>();
         progress.printf(
-                "%-30s %8s %10s %10s %16s %9s %7s%n",
-                "fault", "gap ms", "restart s", "recovery s", "dashboard p99 ms", "refusals", "errors");
+                "%-30s %8s %14s %10s %10s %16s %9s %7s%n",
+                "fault",
+                "gap ms",
+                "rejoin gap ms",
+                "restart s",
+                "recovery s",
+                "dashboard p99 ms",
+                "refusals",
+                "errors");
         for (FaultWindow fault : history.faults()) {
             figuresByFault.put((figuresByFault.size() + 1) + ":" + fault.name(), measureFault(fault, gaps));
         }
         report.putFigure("offered_rate", history.workload().rate());
         report.putFigure("fault_count", history.faults().size());
-        report.putFigure("gap_restart_recovery_p99_ms_by_fault", figuresByFault);
+        report.putFigure("gap_rejoin_restart_recovery_p99_ms_by_fault", figuresByFault);
         report.putFigure(
                 "other_gaps_second_and_ms",
                 gaps.stream()
@@ -79,15 +87,13 @@ public record FaultReport(History history, PrintStream progress) {
         return report;
     }
 
-    /** Prints a row for {@code fault}, and returns its gap, restart time, recovery time and query p99 in milliseconds. */
+    /** Prints a row for {@code fault}, and returns its first five figures in milliseconds. */
     private List<Long> measureFault(FaultWindow fault, List<Gap> gaps) {
         TimeWindow window = new TimeWindow(fault.injectedMicros(), fault.endMicros());
-        long gapMillis = gaps.stream()
-                        .filter(gap -> window.containsTime(gap.endMicros()))
-                        .mapToLong(Gap::getMicros)
-                        .max()
-                        .orElse(0)
-                / 1000;
+        long gapMillis = findLongestMillis(
+                gaps, gap -> window.containsTime(gap.endMicros()) && gap.startMicros() < fault.repairedMicros());
+        long rejoinGapMillis = findLongestMillis(
+                gaps, gap -> window.containsTime(gap.endMicros()) && gap.startMicros() >= fault.repairedMicros());
         // The lag that remains after a repair is the backlog. It has drained once the last stale probe was sent.
         long recoveredMicros = window.selectObservations(history.observations(), QueryRole.PROBE).stream()
                 .filter(probe -> probe.answer() == null
@@ -102,9 +108,10 @@ public record FaultReport(History history, PrintStream progress) {
                         .toList())
                 .getPercentile(99));
         progress.printf(
-                "%-30s %8d %10.1f %10.1f %16d %9d %7d%n",
+                "%-30s %8d %14d %10.1f %10.1f %16d %9d %7d%n",
                 fault.name(),
                 gapMillis,
+                rejoinGapMillis,
                 fault.restartMicros() / 1e6,
                 recoveryMillis / 1e3,
                 latencyMillis,
@@ -112,7 +119,11 @@ public record FaultReport(History history, PrintStream progress) {
                 dashboards.stream()
                         .filter(query -> query.answer() == null && !query.wasRefused())
                         .count());
-        return List.of(gapMillis, fault.restartMicros() / 1000, recoveryMillis, latencyMillis);
+        return List.of(gapMillis, rejoinGapMillis, fault.restartMicros() / 1000, recoveryMillis, latencyMillis);
+    }
+
+    private static long findLongestMillis(List<Gap> gaps, Predicate<Gap> filter) {
+        return gaps.stream().filter(filter).mapToLong(Gap::getMicros).max().orElse(0) / 1000;
     }
 
     private List<Gap> listGaps() {

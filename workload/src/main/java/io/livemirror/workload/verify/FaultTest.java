@@ -22,13 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs a workload with its queries while a schedule of faults is injected, and records the history. */
 public record FaultTest(
         Workload workload, List<Fault> schedule, Duration minimumDuration, Duration tick, PrintStream progress) {
-    /** All dashboards and a lighter analyst load than the benchmark's, so that a small machine can run it. */
-    private static final QueryMix QUERY_MIX = new QueryMix(21, 40, 30, 1, true);
 
-    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(20);
     private static final Duration HEALTHY_PERIOD = Duration.ofSeconds(3);
     private static final long PROGRESS_INTERVAL_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
     private static final int MIN_BULK_CHANGE_COUNT = 200_000;
+    private static final long FULL_QUERY_LOAD_RATE = 500_000;
 
     /** Returns a mix that keeps the tables' size, so that files are soon rewritten, and that changes keys. */
     public static ChangeMix createChangeMix(List<Fault> schedule, long rate) {
@@ -46,11 +44,11 @@ public record FaultTest(
                 endpoints,
                 workload,
                 IntStream.range(0, workload.sourceCount()).boxed().toList(),
-                QUERY_MIX,
+                createQueryMix(),
                 tick,
                 progress)) {
             run.loadRows();
-            run.startLoad(0, SAMPLE_INTERVAL);
+            run.startLoad(0);
             progress.println("The load started at " + Timestamps.toInstant(run.getStartMicros()));
             long endMicros = run.getStartMicros() + Timestamps.toMicros(minimumDuration);
             FaultInjector injector = new FaultInjector(run, nodeFaults);
@@ -80,6 +78,13 @@ public record FaultTest(
             run.awaitChanges();
             return run.finishRun(windows);
         }
+    }
+
+    /** Scales the clients with the rate, up to the benchmark's probes and dashboards, so that a small machine keeps up. */
+    private QueryMix createQueryMix() {
+        double scale = Math.min(1, (double) workload.rate() / FULL_QUERY_LOAD_RATE);
+        return new QueryMix(
+                Math.max(3, (int) (21 * scale)), Math.max(8, (int) (40 * scale)), 30, Math.max(0.5, 2 * scale), true);
     }
 
     private void reportProgress(ProgressMeter meter) {

@@ -1,0 +1,75 @@
+package io.livemirror.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.livemirror.distribution.fixture.CommandResult;
+import io.livemirror.distribution.fixture.Commands;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the demo, the benchmark and the fault test at small sizes. It asserts their answers, and no timing. */
+class WorkloadCommandsTest {
+    private static final String SMALL_LOAD = " --sources 8 --rows 100000 --rate 5000 --no-pinning --json";
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void checkFilesWereRemoved() {
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void demoShowsTheLiveQuery() {
+        assertThat(runWithCluster("demo --duration 3s --rate 5000").requireSuccess())
+                .contains("psql -h 127.0.0.1", "http://127.0.0.1", "changes/s", "stuck parcels as of");
+    }
+
+    @Test
+    void benchmarkChecksEveryAnswer() throws IOException {
+        JsonNode report = readReport(runWithCluster("bench --warm-up 5s --duration 10s" + SMALL_LOAD));
+        assertThat(report.get("wrong_answer_count").asLong())
+                .as(report.toString())
+                .isZero();
+        assertThat(report.get("checked_answer_count").asLong()).isPositive();
+        for (String name : List.of(
+                "achieved_rate", "cpu_seconds_per_million_changes", "log_bytes_per_change", "peak_memory_bytes")) {
+            assertThat(report.get(name).asDouble()).as(name).isPositive();
+        }
+    }
+
+    @Test
+    void benchmarkFailsOnASkippedTransaction() throws IOException {
+        CommandResult result =
+                runWithCluster("bench --warm-up 0s --duration 5s --no-queries --inject skipped" + SMALL_LOAD);
+        result.requireFailure();
+        assertThat(readReport(result).get("failures").toString()).contains("FINAL_STATE_MATCHES");
+    }
+
+    @Test
+    void promisesHoldUnderFaults() throws IOException {
+        CommandResult result =
+                runWithCluster("verify --faults pause,partition,empty-disk,kill-all,redelivery" + SMALL_LOAD);
+        result.requireSuccess();
+        assertThat(readReport(result).get("fault_count").asInt()).isEqualTo(5);
+    }
+
+    private CommandResult runWithCluster(String commandLine) {
+        List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ")));
+        arguments.addAll(List.of("--memory", "1g", "--data-dir", directory.toString()));
+        return Commands.runLivemirror(arguments.toArray(String[]::new));
+    }
+
+    private static JsonNode readReport(CommandResult result) throws IOException {
+        List<String> lines = result.stdout().lines().toList();
+        assertThat(lines.getLast()).as(result.toString()).startsWith("{");
+        return new ObjectMapper().readTree(lines.getLast());
+    }
+}
