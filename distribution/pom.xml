@@ -37,7 +37,7 @@
         <executions>
           <execution>
             <id>write-class-path</id>
-            <phase>compile</phase>
+            <phase>package</phase>
             <goals>
               <goal>build-classpath</goal>
             </goals>
