@@ -149,26 +149,6 @@ public final class Values {
         return new BytesVector(data.toByteArray(), starts, lengths, nulls);
     }
 
-    /**
-     * Returns a dictionary's {@code entryCount} entries, and then a null. An empty entry exists only for null rows to
-     * refer to if no value of {@code type} is empty, and is then also null.
-     */
-    public static BytesVector readDictionaryEntries(DataType type, BytesVector entries, int entryCount) {
-        int[] starts = Arrays.copyOf(entries.starts(), entryCount + 1);
-        int[] lengths = Arrays.copyOf(entries.lengths(), entryCount + 1);
-        starts[entryCount] = 0;
-        lengths[entryCount] = 0;
-        boolean hasEmptyValue = switch (type.kind()) {
-            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, UNKNOWN, BYTEA, ARRAY -> true;
-            default -> false;
-        };
-        boolean[] nulls = new boolean[entryCount + 1];
-        for (int index = 0; index <= entryCount; index++) {
-            nulls[index] = index == entryCount || (lengths[index] == 0 && !hasEmptyValue);
-        }
-        return new BytesVector(entries.data(), starts, lengths, nulls);
-    }
-
     public static void checkByteCount(long byteCount) {
         if (byteCount > MAX_BYTES) {
             throw new LivemirrorException(

@@ -23,6 +23,7 @@ final class SampleTables {
     static final String LARGE_TABLE = "large";
 
     static final List<String> SMALL_TABLES = List.of("alpha", "beta", "gamma", "vacant");
+    static final String COMMIT_TIMESTAMP = "2020-01-01T00:00:00Z";
     private static final Map<String, Integer> ROW_COUNTS = new TreeMap<>(
             Map.of(EDGE_TABLE, EDGE_ROW_COUNT, LARGE_TABLE, 7000, "alpha", 24, "beta", 15, "gamma", 6, "vacant", 0));
     private static final int SOURCE_COUNT = 3;
@@ -38,8 +39,8 @@ final class SampleTables {
     static void createTables(Connection postgres, Connection livemirror, Ingester ingester)
             throws IOException, SQLException {
         Random random = new Random(1);
-        List<StringBuilder> changeLogs = Stream.generate(
-                        () -> new StringBuilder("{\"op\":\"begin\",\"sequence\":1,\"commit_timestamp\":1000000}\n"))
+        List<StringBuilder> changeLogs = Stream.generate(() -> new StringBuilder(
+                        "{\"op\":\"begin\",\"sequence\":1,\"commit_timestamp\":\"" + COMMIT_TIMESTAMP + "\"}\n"))
                 .limit(SOURCE_COUNT)
                 .toList();
         String columns = SampleColumn.ALL.stream()

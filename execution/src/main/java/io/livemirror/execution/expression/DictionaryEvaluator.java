@@ -4,7 +4,6 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -19,7 +18,6 @@ import io.livemirror.execution.function.Casts;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates an expression of one string column once per dictionary entry instead of once per row. */
@@ -107,27 +105,35 @@ final class DictionaryEvaluator implements Evaluator {
 
     private ColumnVector evaluateEntries(BytesVector entries) {
         int count = dictionarySize + 1;
-        BytesVector values = Values.readDictionaryEntries(column.type(), entries, dictionarySize);
-        ColumnVector results = evaluator.evaluate(new Batch(new ColumnVector[] {values}, count));
-        if (results instanceof BytesVector bytes && resultType.kind() != TypeKind.NUMERIC) {
-            // Selecting from these results keeps the output dictionary-encoded.
-            return new DictionaryVector(
-                    Vectors.createRange(0, count), bytes.nulls(), replaceNullEntries(bytes, count), count);
-        }
-        return results;
+        int[] codes = Vectors.createRange(0, count);
+        boolean[] nulls = new boolean[count];
+        codes[dictionarySize] = 0;
+        nulls[dictionarySize] = true;
+        ColumnVector input = new DictionaryVector(codes, nulls, entries, dictionarySize).flatten(count);
+        ColumnVector results = evaluator.evaluate(new Batch(new ColumnVector[] {input}, count));
+        return results instanceof BytesVector bytes && resultType.kind() != TypeKind.NUMERIC
+                ? encodeResults(bytes, count)
+                : results;
     }
 
-    /** A dictionary has no nulls, and a consumer may decode every entry, so null entries repeat a valid value. */
-    private static BytesVector replaceNullEntries(BytesVector values, int count) {
-        int validIndex = IntStream.range(0, count)
-                .filter(index -> !values.isNull(index))
-                .findFirst()
-                .orElse(0);
-        BytesVector entries = values.select(
-                IntStream.range(0, count)
-                        .map(index -> values.isNull(index) ? validIndex : index)
-                        .toArray(),
-                count);
-        return new BytesVector(entries.data(), entries.starts(), entries.lengths(), null);
+    /** Returns the results as a dictionary of those that are not null, so that the output stays encoded. */
+    private static ColumnVector encodeResults(BytesVector results, int count) {
+        int[] codes = new int[count];
+        int[] entryIndexes = new int[count];
+        int entryCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (!results.isNull(index)) {
+                codes[index] = entryCount;
+                entryIndexes[entryCount++] = index;
+            }
+        }
+        BytesVector entries = results.select(entryIndexes, entryCount);
+        return entryCount == 0
+                ? results
+                : new DictionaryVector(
+                        codes,
+                        results.nulls(),
+                        new BytesVector(entries.data(), entries.starts(), entries.lengths(), null),
+                        entryCount);
     }
 }
