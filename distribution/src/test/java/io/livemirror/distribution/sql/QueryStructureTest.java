@@ -71,7 +71,8 @@ class QueryStructureTest {
                                 .formatted(tableName, id, random.nextInt(6), random.nextInt(6), random.nextInt(8)));
             }
         }
-        Sql.execute(databases.postgres, "ANALYZE");
+        // PostgreSQL 18's self-join elimination merges grouping keys of the two sides, which gives wrong ROLLUP rows.
+        Sql.execute(databases.postgres, "ANALYZE; SET enable_self_join_elimination = off");
         databases.applyChanges(sourceNames, sources -> {
             for (String tableName : ROW_COUNTS.keySet()) {
                 databases.forEachRow(

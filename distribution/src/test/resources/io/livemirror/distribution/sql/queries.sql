@@ -62,6 +62,8 @@ SELECT j.* FROM (a JOIN b USING (id)) j (p)
 SELECT a.id, b.id, c.id FROM a LEFT JOIN b JOIN c ON b.k = c.k ON a.x = b.x
 SELECT a.id, b.id FROM a CROSS JOIN b WHERE a.x + b.y = 4
 SELECT a.id, t.one FROM a LEFT JOIN (SELECT k, 1 AS one FROM b) t ON t.k = a.x
+SELECT a.id, b.id, c.id FROM a FULL JOIN c ON a._source = c._source AND a.x < c.x LEFT JOIN b ON b._source = c._source
+SELECT a.id, a.x IN (SELECT y FROM c WHERE c._source = a._source) FROM a
 SELECT a.id, b.id FROM a LEFT JOIN b ON false
 SELECT a.id, b.id FROM a FULL JOIN b ON a.x = b.x WHERE b.y > 1 OR a.y > 1
 SELECT a.id, b.id FROM a LEFT JOIN b ON b.x = (SELECT max(c.x) FROM c WHERE c.k = a.k AND c.y <> b.y)

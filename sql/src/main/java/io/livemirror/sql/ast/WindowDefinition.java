@@ -1,5 +1,6 @@
 package io.livemirror.sql.ast;
 
+import io.livemirror.execution.plan.WindowFrame;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,28 +17,8 @@ public record WindowDefinition(
         List<Query.SortItem> orderBy,
         @Nullable Frame frame,
         int position) {
-    public enum FrameUnit {
-        ROWS,
-        RANGE,
-        GROUPS
-    }
+    public record Bound(
+            WindowFrame.BoundKind kind, @Nullable ExpressionNode offset) {}
 
-    public enum BoundKind {
-        UNBOUNDED_PRECEDING,
-        PRECEDING,
-        CURRENT_ROW,
-        FOLLOWING,
-        UNBOUNDED_FOLLOWING
-    }
-
-    public enum Exclusion {
-        NO_OTHERS,
-        CURRENT_ROW,
-        GROUP,
-        TIES
-    }
-
-    public record Bound(BoundKind kind, @Nullable ExpressionNode offset) {}
-
-    public record Frame(FrameUnit unit, Bound start, Bound end, Exclusion exclusion) {}
+    public record Frame(WindowFrame.Unit unit, Bound start, Bound end, WindowFrame.Exclusion exclusion) {}
 }

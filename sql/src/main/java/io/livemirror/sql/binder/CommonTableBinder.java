@@ -7,10 +7,10 @@ import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.RecursiveUnion;
-import io.livemirror.sql.logical.LogicalOperator.SetKind;
 import io.livemirror.sql.logical.LogicalOperator.With;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -107,7 +107,7 @@ final class CommonTableBinder {
         if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
             throw LivemirrorException.createUnsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
         }
-        List<List<Expression>> inputValues = QueryBinder.getOperandValues(SetKind.UNION, List.of(initial, step));
+        List<List<Expression>> inputValues = QueryBinder.getOperandValues(SetOperator.UNION, List.of(initial, step));
         checkStepTypes(table, columns, inputValues.getLast());
         inputValues.replaceAll(values -> QueryBinder.coerceRow(values, columns));
         return new BoundQuery(

@@ -11,12 +11,12 @@ import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Query.SelectBody;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.ast.Query.ValuesBody;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
-import io.livemirror.sql.logical.LogicalOperator.SetKind;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.Values;
@@ -78,7 +78,7 @@ final class QueryBinder {
                 .map(row -> context.pendingOperators.attachOperators(LogicalNode.createEmptyRow(), row))
                 .toList();
         return new BoundQuery(
-                new LogicalNode(new SetOperation(SetKind.UNION, true, columns, rows), inputs),
+                new LogicalNode(new SetOperation(SetOperator.UNION, true, columns, rows), inputs),
                 nameColumns(names, columns));
     }
 
@@ -88,20 +88,19 @@ final class QueryBinder {
             operands.add(bindQuery(operand, scope, true));
         }
         return BindingErrors.runAtPosition(
-                operation.position(),
-                () -> combineQueries(SetKind.valueOf(operation.operator().name()), operation.all(), operands));
+                operation.position(), () -> combineQueries(operation.operator(), operation.all(), operands));
     }
 
-    BoundQuery combineQueries(SetKind kind, boolean isAll, List<BoundQuery> operands) {
+    BoundQuery combineQueries(SetOperator kind, boolean isAll, List<BoundQuery> operands) {
         List<List<Expression>> inputValues = getOperandValues(kind, operands);
         List<ColumnReference> columns = unifyColumns(kind.name(), inputValues);
-        if (kind != SetKind.UNION || !isAll) {
+        if (kind != SetOperator.UNION || !isAll) {
             columns.forEach(BindingErrors::checkComparable);
         }
         LogicalNode plan = new LogicalNode(
-                new SetOperation(kind, isAll || kind == SetKind.UNION, columns, inputValues),
+                new SetOperation(kind, isAll || kind == SetOperator.UNION, columns, inputValues),
                 operands.stream().map(BoundQuery::plan).toList());
-        if (kind == SetKind.UNION && !isAll) {
+        if (kind == SetOperator.UNION && !isAll) {
             plan = removeDuplicates(plan, columns);
         }
         return new BoundQuery(
@@ -113,7 +112,7 @@ final class QueryBinder {
                         columns));
     }
 
-    static List<List<Expression>> getOperandValues(SetKind kind, List<BoundQuery> operands) {
+    static List<List<Expression>> getOperandValues(SetOperator kind, List<BoundQuery> operands) {
         List<List<Expression>> inputValues = new ArrayList<>();
         for (BoundQuery operand : operands) {
             if (operand.columns().size() != operands.getFirst().columns().size()) {

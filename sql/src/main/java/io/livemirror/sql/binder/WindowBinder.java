@@ -166,7 +166,7 @@ final class WindowBinder {
 
     /** Binds a frame. An offset in RANGE mode can widen the type of the key in {@code orderKeys}. */
     private WindowFrame bindFrame(WindowDefinition.Frame frame, List<OrderKey> orderKeys) {
-        WindowFrame.Unit unit = WindowFrame.Unit.valueOf(frame.unit().name());
+        WindowFrame.Unit unit = frame.unit();
         if (unit == WindowFrame.Unit.GROUPS && orderKeys.isEmpty()) {
             throw new LivemirrorException(SqlState.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
         }
@@ -174,11 +174,11 @@ final class WindowBinder {
                 unit,
                 bindBound(frame.start(), unit, orderKeys),
                 bindBound(frame.end(), unit, orderKeys),
-                WindowFrame.Exclusion.valueOf(frame.exclusion().name()));
+                frame.exclusion());
     }
 
     private WindowFrame.Bound bindBound(WindowDefinition.Bound bound, WindowFrame.Unit unit, List<OrderKey> orderKeys) {
-        WindowFrame.BoundKind kind = WindowFrame.BoundKind.valueOf(bound.kind().name());
+        WindowFrame.BoundKind kind = bound.kind();
         if (bound.offset() == null) {
             return new WindowFrame.Bound(kind, null);
         }

@@ -1,10 +1,13 @@
 package io.livemirror.sql.distribution;
 
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.Broadcast;
@@ -17,7 +20,6 @@ import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.Scan;
-import io.livemirror.sql.logical.LogicalOperator.SetKind;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
@@ -168,7 +170,7 @@ public final class Distributor {
     }
 
     private Placement placeSetOperation(SetOperation operation, List<Placement> inputs) {
-        if ((operation.kind() == SetKind.UNION || hasSingleSource)
+        if ((operation.kind() == SetOperator.UNION || hasSingleSource)
                 && inputs.stream().allMatch(Placement::isDistributed)) {
             return Placement.ofDistributed(
                     new LogicalNode(
@@ -188,7 +190,12 @@ public final class Distributor {
                         .anyMatch(rightKey -> leftKey.isJoinedTo(rightKey, join.conjuncts())));
         if (left.isDistributed() && right.isDistributed() && (hasSingleSource || isJoinedOnSource)) {
             LogicalNode plan = LogicalNode.of(
-                    new Join(join.type(), join.conjuncts(), join.membershipTests(), join.mark(), !hasSingleSource),
+                    new Join(
+                            join.type(),
+                            removeSourceEqualities(join.conjuncts(), left, right),
+                            join.membershipTests(),
+                            join.mark(),
+                            !hasSingleSource),
                     left.plan(),
                     right.plan());
             boolean padsLeft = join.type() == JoinType.RIGHT || join.type() == JoinType.FULL;
@@ -210,6 +217,18 @@ public final class Distributor {
             return left.withPlan(LogicalNode.of(join, left.plan(), LogicalNode.of(new Broadcast(), gatherRows(right))));
         }
         return Placement.ofGateway(LogicalNode.of(join, gatherRows(left), gatherRows(right)));
+    }
+
+    /** A co-located join sees one source at a time, so comparing {@code _source} would only read and hash it. */
+    private static List<Expression> removeSourceEqualities(
+            List<Expression> conjuncts, Placement left, Placement right) {
+        return conjuncts.stream()
+                .filter(conjunct -> {
+                    List<ColumnReference> pair = JoinConditions.getEqualColumns(conjunct);
+                    return pair.stream().noneMatch(left::isSourceColumn)
+                            || pair.stream().noneMatch(right::isSourceColumn);
+                })
+                .toList();
     }
 
     private boolean isBroadcastCheaper(LogicalNode probe, LogicalNode build) {

@@ -4,7 +4,6 @@ import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
-import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.LogicalNode;
 import java.nio.charset.StandardCharsets;
@@ -46,25 +45,29 @@ record Placement(
         return new Placement(plan, true, sourceKeys, sourceNames);
     }
 
+    /** Returns whether {@code value} is the {@code _source} of every row, which an outer join's padding would not be. */
+    boolean isSourceColumn(Expression value) {
+        return value instanceof ColumnReference column
+                && sourceKeys.contains(new SourceKey(List.of(column), false, false));
+    }
+
     /** Narrows the sources to those that {@code conjuncts} name in a comparison with {@code _source}. */
     Placement restrictSources(List<Expression> conjuncts) {
         for (Expression conjunct : conjuncts) {
-            boolean isEquality = conjunct instanceof Expression.InList
-                    || (conjunct instanceof Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL);
-            List<Expression> operands = isEquality ? Expressions.getChildren(conjunct) : List.of();
-            if (isEquality
-                    && sourceKeys.contains(new SourceKey(
-                            operands.getFirst() instanceof ColumnReference column ? List.of(column) : List.of(),
-                            false,
-                            false))
-                    && operands.stream().skip(1).allMatch(Literal.class::isInstance)) {
+            List<Expression> names = switch (conjunct) {
+                case Expression.InList inList when isSourceColumn(inList.operand()) -> inList.values();
+                case Comparison comparison
+                when comparison.operator() == ComparisonOperator.EQUAL && isSourceColumn(comparison.left()) ->
+                    List.of(comparison.right());
+                default -> List.of();
+            };
+            if (!names.isEmpty() && names.stream().allMatch(Literal.class::isInstance)) {
                 return new Placement(
                         plan,
                         true,
                         sourceKeys,
-                        operands.stream()
-                                .skip(1)
-                                .map(value -> new String(((Literal) value).bytesValue(), StandardCharsets.UTF_8))
+                        names.stream()
+                                .map(name -> new String(((Literal) name).bytesValue(), StandardCharsets.UTF_8))
                                 .collect(Collectors.toCollection(TreeSet::new)));
             }
         }

@@ -3,6 +3,7 @@ package io.livemirror.sql.logical;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.TableStatistics;
 import java.util.List;
@@ -102,15 +103,9 @@ public sealed interface LogicalOperator {
     record Window(List<Expression> partitionKeys, List<OrderKey> orderKeys, List<WindowInvocation> calls)
             implements LogicalOperator {}
 
-    /** How a {@link SetOperation} combines its inputs. */
-    enum SetKind {
-        UNION,
-        INTERSECT,
-        EXCEPT
-    }
-
     /** Outputs only {@code columns}, for which {@code inputValues} has one list per input. UNION always has ALL. */
-    record SetOperation(SetKind kind, boolean isAll, List<ColumnReference> columns, List<List<Expression>> inputValues)
+    record SetOperation(
+            SetOperator kind, boolean isAll, List<ColumnReference> columns, List<List<Expression>> inputValues)
             implements LogicalOperator {}
 
     /** Outputs only {@code columns}: those of the first input, then those of each iteration of the second. */

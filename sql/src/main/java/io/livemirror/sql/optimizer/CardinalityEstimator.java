@@ -7,6 +7,7 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
@@ -20,7 +21,6 @@ import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.RecursiveUnion;
 import io.livemirror.sql.logical.LogicalOperator.Scan;
-import io.livemirror.sql.logical.LogicalOperator.SetKind;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
 import io.livemirror.sql.logical.LogicalOperator.Values;
@@ -98,7 +98,7 @@ public final class CardinalityEstimator {
                 Math.min(inputRowCount, (double) count.longValue());
             case TableFunction _, RecursiveUnion _ -> inputRowCount * DEFAULT_ROW_COUNT;
             case SetOperation operation
-            when operation.kind() == SetKind.UNION ->
+            when operation.kind() == SetOperator.UNION ->
                 node.getInputs().stream().mapToDouble(this::estimateRowCount).sum();
             case With _, BindReference _ -> estimateRowCount(node.getSecondInput());
             default -> inputRowCount;

@@ -3,6 +3,7 @@ package io.livemirror.sql.optimizer;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator;
@@ -13,7 +14,6 @@ import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
-import io.livemirror.sql.logical.LogicalOperator.SetKind;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
@@ -76,13 +76,13 @@ final class ColumnPruner {
             when function.ordinality() != null && !required.contains(function.ordinality()) ->
                 new TableFunction(function.call(), function.columns(), null);
             case SetOperation union
-            when union.kind() == SetKind.UNION -> {
+            when union.kind() == SetOperator.UNION -> {
                 List<Integer> indexes = IntStream.range(0, union.columns().size())
                         .filter(index -> required.contains(union.columns().get(index)))
                         .boxed()
                         .toList();
                 yield new SetOperation(
-                        SetKind.UNION,
+                        SetOperator.UNION,
                         true,
                         indexes.stream().map(union.columns()::get).toList(),
                         union.inputValues().stream()

@@ -6,6 +6,7 @@ import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
@@ -15,7 +16,6 @@ import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Join;
-import io.livemirror.sql.logical.LogicalOperator.SetKind;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
@@ -64,7 +64,7 @@ final class PredicatePushdown {
             case With _, BindReference _ ->
                 node.withInputs(pushPredicates(node.getInput()), pushConjuncts(node.getSecondInput(), conjuncts));
             case SetOperation operation
-            when operation.kind() == SetKind.UNION -> pushIntoUnion(node, operation, conjuncts);
+            when operation.kind() == SetOperator.UNION -> pushIntoUnion(node, operation, conjuncts);
             case Join join -> pushIntoJoin(join, node.getInput(), node.getSecondInput(), conjuncts);
             default -> node.mapInputs(PredicatePushdown::pushPredicates).addFilter(conjuncts);
         };

@@ -78,9 +78,17 @@ public final class SqlParser {
                 throw tokens.createSyntaxError();
             }
             statements.add(new ParsedStatement(statement, tokens.getTextFrom(first)));
-            consumeHints();
+            refuseUnusedHint();
         }
+        refuseUnusedHint();
         return statements;
+    }
+
+    /** Ignoring a hint would let a query run without its limit. */
+    private void refuseUnusedHint() {
+        if (consumeHints() != null) {
+            throw tokens.createUnsupported("a max_staleness hint outside a query");
+        }
     }
 
     private Statement parseStatement() {

@@ -2,14 +2,14 @@ package io.livemirror.sql.parser;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.plan.WindowFrame.BoundKind;
+import io.livemirror.execution.plan.WindowFrame.Exclusion;
+import io.livemirror.execution.plan.WindowFrame.Unit;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.WindowDefinition;
 import io.livemirror.sql.ast.WindowDefinition.Bound;
-import io.livemirror.sql.ast.WindowDefinition.BoundKind;
-import io.livemirror.sql.ast.WindowDefinition.Exclusion;
 import io.livemirror.sql.ast.WindowDefinition.Frame;
-import io.livemirror.sql.ast.WindowDefinition.FrameUnit;
 import java.util.List;
 import java.util.Set;
 
@@ -36,13 +36,13 @@ final class WindowParser {
         List<ExpressionNode> partitionBy =
                 tokens.accept("partition", "by") ? expressions.parseExpressionList() : List.of();
         List<Query.SortItem> orderBy = queries.parseOrderBy();
-        FrameUnit unit = tokens.acceptEnum(FrameUnit.class);
+        Unit unit = tokens.acceptEnum(Unit.class);
         Frame frame = unit == null ? null : parseFrame(unit);
         tokens.expect(")");
         return new WindowDefinition(baseName, false, partitionBy, orderBy, frame, position);
     }
 
-    private Frame parseFrame(FrameUnit unit) {
+    private Frame parseFrame(Unit unit) {
         int position = tokens.getPosition();
         boolean hasEnd = tokens.accept("between");
         Bound start = parseBound();

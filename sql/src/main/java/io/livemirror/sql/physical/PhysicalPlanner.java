@@ -10,6 +10,7 @@ import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.plan.WindowCall;
 import io.livemirror.execution.plan.WindowFrame;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnSet;
@@ -27,7 +28,6 @@ import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.RecursiveUnion;
 import io.livemirror.sql.logical.LogicalOperator.Scan;
-import io.livemirror.sql.logical.LogicalOperator.SetKind;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
@@ -244,7 +244,7 @@ public final class PhysicalPlanner {
     }
 
     private static PlanNode convertSetOperation(SetOperation operation, List<PlanNode> inputs) {
-        return operation.kind() == SetKind.UNION
+        return operation.kind() == SetOperator.UNION
                 ? new PlanNode.UnionAll(inputs)
                 : new PlanNode.SetOperation(
                         inputs.getFirst(),
