@@ -16,8 +16,10 @@ public final class ArrayKernels {
     private static final VectorSpecies<Integer> HALF_INTS =
             VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(Long.SIZE, LONGS.vectorBitSize() / 2)));
     public static final int LONG_LANE_COUNT = LONGS.length();
+    /** With two longs per vector, masks are emulated and slower than scalar code. */
+    static final boolean HAS_WIDE_VECTORS = LONG_LANE_COUNT >= 4;
     /** Up to this many groups, a masked pass for each is faster than a loop over rows. */
-    public static final int MAX_MASKED_GROUP_COUNT = LONG_LANE_COUNT >= 4 ? LONG_LANE_COUNT : 0;
+    public static final int MAX_MASKED_GROUP_COUNT = HAS_WIDE_VECTORS ? LONG_LANE_COUNT : 0;
 
     private ArrayKernels() {}
 
@@ -38,7 +40,7 @@ public final class ArrayKernels {
     /** Stores {@code 2 * value + 1} for each row that is not null, and 0 for the others. */
     public static void tagPresentValues(long[] values, boolean[] nulls, int rowCount, long[] target) {
         int rowIndex = 0;
-        for (; rowIndex < LONGS.loopBound(rowCount); rowIndex += LONGS.length()) {
+        for (; HAS_WIDE_VECTORS && rowIndex < LONGS.loopBound(rowCount); rowIndex += LONGS.length()) {
             LongVector vector = LongVector.fromArray(LONGS, values, rowIndex);
             vector.add(vector)
                     .or(1)

@@ -15,6 +15,7 @@ public final class BlockSelection {
     private static final int MIN_DENSE_COUNT = 48;
 
     private final long[] words = new long[WORD_COUNT];
+    private final long[] suspendedWords = new long[WORD_COUNT];
     private int[] rowIndexes = new int[0];
     private int count;
     private boolean hasRowIndexes;
@@ -36,6 +37,22 @@ public final class BlockSelection {
     public void clear() {
         Arrays.fill(getMutableWords(), 0);
         count = 0;
+    }
+
+    /** Deselects the null rows of {@code block} until {@link #restoreNulls}, which exempts them from a filter. */
+    public void suspendNulls(ColumnBlock block) {
+        System.arraycopy(words, 0, suspendedWords, 0, WORD_COUNT);
+        block.filterNulls(false, this);
+        for (int wordIndex = 0; wordIndex < WORD_COUNT; wordIndex++) {
+            suspendedWords[wordIndex] ^= words[wordIndex];
+        }
+    }
+
+    public void restoreNulls() {
+        long[] target = getMutableWords();
+        for (int wordIndex = 0; wordIndex < WORD_COUNT; wordIndex++) {
+            target[wordIndex] |= suspendedWords[wordIndex];
+        }
     }
 
     /** Returns the bitmap for modification, and discards what was derived from it. */

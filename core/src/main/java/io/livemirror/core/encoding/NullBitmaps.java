@@ -20,6 +20,18 @@ final class NullBitmaps {
         }
     }
 
+    /** Sets the flags of the selected null rows. It visits only those rows; the flags from {@code offset} must be false. */
+    static void markSelectedNulls(MemorySegment data, int rowCount, long[] words, boolean[] target, int offset) {
+        int position = offset;
+        for (int wordIndex = 0; wordIndex * Long.SIZE < rowCount; wordIndex++) {
+            long nulls = Long.compress(data.getAtIndex(Layouts.LONG, wordIndex), words[wordIndex]);
+            for (; nulls != 0; nulls &= nulls - 1) {
+                target[position + Long.numberOfTrailingZeros(nulls)] = true;
+            }
+            position += Long.bitCount(words[wordIndex]);
+        }
+    }
+
     static void filterNulls(
             MemorySegment data,
             int rowCount,

@@ -97,7 +97,7 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         if (statistics.hasNulls() && isDense(selection)) {
             CompressKernels.compressNulls(data, rowCount, selection.getWords(), target.getMutableNulls(), offset);
         } else if (statistics.hasNulls()) {
-            gatherNulls(selection.getRowIndexes(), 0, selection.getCount(), target, offset);
+            NullBitmaps.markSelectedNulls(data, rowCount, selection.getWords(), target.getMutableNulls(), offset);
         }
     }
 
@@ -124,7 +124,8 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         }
         long base = getBase();
         long inversion = isNegated ? -1 : 0;
-        if (width > 1 && selection.getCount() < MAX_SPARSE_COUNT_PER_BYTE * width) {
+        if ((width > 1 && selection.getCount() < MAX_SPARSE_COUNT_PER_BYTE * width)
+                || (width == Long.BYTES && !ArrayKernels.HAS_WIDE_VECTORS)) {
             FilterKernels.filterSparseRange(
                     this, clampedLower - base, clampedUpper - base, inversion, selection.getMutableWords());
         } else {

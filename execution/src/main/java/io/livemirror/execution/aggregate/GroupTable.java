@@ -5,6 +5,7 @@ import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.aggregate.KeyColumn.Input;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,7 @@ final class GroupTable {
     /** A direct index with this many elements per group takes about the memory of a hash table. */
     private static final int DIRECT_SLOTS_PER_GROUP = 8;
 
+    private static final int MIN_RUN_ROW_COUNT = 64;
     private static final long NULL_SALT = 0x6A09E667F3BCC909L;
     /** Shared by a thread's tables, because the aggregate cache holds thousands of small ones. */
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
@@ -61,7 +63,7 @@ final class GroupTable {
 
     /** Stores the group id of each row in {@code groupIds}, and creates the groups that are new. */
     void assignGroups(ColumnVector[] keys, int rowCount, int[] groupIds) {
-        if (rowCount == 0) {
+        if (rowCount == 0 || (hashSlots.length > 0 && keys.length == 1 && tryAssignRuns(keys[0], rowCount, groupIds))) {
             return;
         }
         Workspace workspace = WORKSPACES.get();
@@ -78,6 +80,35 @@ final class GroupTable {
         } else {
             lookUpByHash(inputs, rowCount, groupIds, workspace);
         }
+    }
+
+    /** Hashes only the first row of each run of equal keys, if that at least halves the rows. */
+    private boolean tryAssignRuns(ColumnVector key, int rowCount, int[] groupIds) {
+        if (!(key instanceof LongVector vector) || vector.nulls() != null || rowCount < MIN_RUN_ROW_COUNT) {
+            return false;
+        }
+        long[] values = vector.values();
+        int runIndex = 0;
+        groupIds[0] = 0;
+        for (int rowIndex = 1; rowIndex < rowCount; rowIndex++) {
+            long difference = values[rowIndex] ^ values[rowIndex - 1];
+            runIndex += (int) ((difference | -difference) >>> 63);
+            groupIds[rowIndex] = runIndex;
+            if (runIndex > MIN_RUN_ROW_COUNT / 4 + rowIndex / 2) {
+                return false;
+            }
+        }
+        int runCount = runIndex + 1;
+        long[] runValues = new long[runCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            runValues[groupIds[rowIndex]] = values[rowIndex];
+        }
+        int[] runGroupIds = new int[runCount];
+        assignGroups(new ColumnVector[] {new LongVector(runValues, null, vector.scale())}, runCount, runGroupIds);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            groupIds[rowIndex] = runGroupIds[groupIds[rowIndex]];
+        }
+        return true;
     }
 
     ColumnVector readKeys(int columnIndex, int firstGroupId, int count) {

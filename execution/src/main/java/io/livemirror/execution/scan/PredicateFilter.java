@@ -35,7 +35,7 @@ final class PredicateFilter {
     private final List<DataType> types;
     private final Evaluator evaluator;
     private final VectorBuffer[] buffers;
-    private final long[] nullWords = new long[BlockSelection.WORD_COUNT];
+
     private int[] positions = {};
     private boolean usesTables;
     private @Nullable MatchTable table;
@@ -124,11 +124,7 @@ final class PredicateFilter {
         }
         boolean keepsNulls = matchTable.matchesNull && block.statistics().hasNulls();
         if (keepsNulls) {
-            System.arraycopy(selection.getWords(), 0, nullWords, 0, nullWords.length);
-            block.filterNulls(false, selection);
-            for (int wordIndex = 0; wordIndex < nullWords.length; wordIndex++) {
-                nullWords[wordIndex] ^= selection.getWords()[wordIndex];
-            }
+            selection.suspendNulls(block);
         }
         if (matchTable.isContiguous) {
             block.filterRange(matchTable.firstMatch, matchTable.lastMatch, false, selection);
@@ -136,10 +132,7 @@ final class PredicateFilter {
             block.filterByTable(matchTable.matches, matchTable.origin, selection);
         }
         if (keepsNulls) {
-            long[] words = selection.getMutableWords();
-            for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-                words[wordIndex] |= nullWords[wordIndex];
-            }
+            selection.restoreNulls();
         }
         return true;
     }

@@ -180,10 +180,7 @@ public final class RowGroupScanner {
     /** Applies the filters from the cheapest to the most expensive, and returns whether a row is left. */
     private boolean filterBlock(EncodedColumn[] columns, List<ColumnRange> ranges, int blockIndex) {
         for (int index = 0; index < runtimeFilters.length && hasRows(); index++) {
-            RuntimeFilter filter = runtimeFilters[index];
-            if (canApply(filter, columns[filter.getColumn()].getBlockStatistics(blockIndex))) {
-                applyRange(columns, getRange(filter), blockIndex);
-            }
+            applyRuntimeRange(columns, runtimeFilters[index], blockIndex);
         }
         for (int index = 0; index < nullTests.length && hasRows(); index++) {
             NullTest test = nullTests[index];
@@ -215,6 +212,17 @@ public final class RowGroupScanner {
         EncodedColumn column = columns[range.column()];
         if (!range.acceptsAll(column.getBlockStatistics(blockIndex))) {
             range.filterBlock(column.getBlock(blockIndex), selection);
+        }
+    }
+
+    private void applyRuntimeRange(EncodedColumn[] columns, RuntimeFilter filter, int blockIndex) {
+        EncodedColumn column = columns[filter.getColumn()];
+        if (canApply(filter, column.getBlockStatistics(blockIndex))) {
+            applyRange(columns, getRange(filter), blockIndex);
+        } else {
+            selection.suspendNulls(column.getBlock(blockIndex));
+            applyRange(columns, getRange(filter), blockIndex);
+            selection.restoreNulls();
         }
     }
 

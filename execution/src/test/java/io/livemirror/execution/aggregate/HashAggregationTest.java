@@ -172,6 +172,19 @@ class HashAggregationTest {
     }
 
     @Test
+    void runsOfEqualKeysFormGroups() {
+        List<DataType> types = List.of(DataType.BIGINT);
+        List<Batch> batches = createBatches(types, 21_000, row -> new Object[] {row / 7 % 1000 * 1_000_003L});
+        AggregateCall count = createCall("count", types, List.of(), false, List.of());
+        Aggregate node = new Aggregate(new PlanNode.Values(types, List.of()), Step.SINGLE, List.of(0), List.of(count));
+        MorselSource result = runSteps(node, batches, new ThreadedContext(LARGE_LIMIT_BYTES, directory));
+        assertThat(ThreadedContext.formatRows(result, PlanNodes.getOutputTypes(node)))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 1000)
+                        .mapToObj(key -> "[%d, 21]".formatted(key * 1_000_003L))
+                        .toList());
+    }
+
+    @Test
     void equalNumericsOfDifferentScalesFormOneGroup() {
         List<DataType> types = List.of(DataType.NUMERIC);
         List<Batch> batches = new ArrayList<>();

@@ -9,6 +9,8 @@ import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.And;
+import io.livemirror.execution.expression.Expression.IsNull;
+import io.livemirror.execution.expression.Expression.Or;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
@@ -85,46 +87,20 @@ class TableScansTest {
 
     @Test
     void runtimeFilterRemovesRows() {
-        RuntimeFilter evenIds = new RuntimeFilter() {
-            @Override
-            public int getColumn() {
-                return 0;
-            }
-
-            @Override
-            public long getMinimum() {
-                return 11_000;
-            }
-
-            @Override
-            public long getMaximum() {
-                return Long.MAX_VALUE;
-            }
-
-            @Override
-            public boolean acceptsNull() {
-                return false;
-            }
-
-            @Override
-            public boolean hasValueFilter() {
-                return true;
-            }
-
-            @Override
-            public int filterValues(long[] values, int count, int[] selection) {
-                int keptCount = 0;
-                for (int index = 0; index < count; index++) {
-                    selection[keptCount] = index;
-                    keptCount += values[index] % 2 == 0 ? 1 : 0;
-                }
-                return keptCount;
-            }
-        };
+        RuntimeFilter evenIds = new EvenValueFilter(ModelTable.ID.index(), 11_000, false);
         List<String> expected = scanRows(compareId(">=", 11_000), 1, List.of()).stream()
                 .filter(row -> row.matches(".*[02468]]"))
                 .toList();
         assertThat(scanRows(null, 1, List.of(evenIds))).isNotEmpty().isEqualTo(expected);
+    }
+
+    @Test
+    void runtimeFilterThatAcceptsNullKeepsNullRows() {
+        Expression accepted = new Or(List.of(
+                new IsNull(ModelTable.HUB),
+                ExpressionResolver.resolveOperator(">=", ModelTable.HUB, Literal.ofLong(DataType.INTEGER, 100))));
+        assertThat(scanRows(null, 3, List.of(new EvenValueFilter(ModelTable.HUB.index(), 100, true))))
+                .isEqualTo(scanRows(accepted, 3, List.of()));
     }
 
     @Test
@@ -134,6 +110,39 @@ class TableScansTest {
         assertThat(ThreadedContext.formatRows(rows, List.of(DataType.TEXT)))
                 .hasSize(table.listVisibleRows(snapshot).rowCount())
                 .containsOnly("[source7]");
+    }
+
+    /** Accepts the values from {@code minimum}; unless it accepts null, only the even ones. */
+    private record EvenValueFilter(int column, long minimum, boolean acceptsNull) implements RuntimeFilter {
+        @Override
+        public int getColumn() {
+            return column;
+        }
+
+        @Override
+        public long getMinimum() {
+            return minimum;
+        }
+
+        @Override
+        public long getMaximum() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public boolean hasValueFilter() {
+            return !acceptsNull;
+        }
+
+        @Override
+        public int filterValues(long[] values, int count, int[] selection) {
+            int keptCount = 0;
+            for (int index = 0; index < count; index++) {
+                selection[keptCount] = index;
+                keptCount += values[index] % 2 == 0 ? 1 : 0;
+            }
+            return keptCount;
+        }
     }
 
     private static Expression compareId(String operator, long value) {
