@@ -54,6 +54,21 @@ class DefinitionTest extends ServerTestBase {
     }
 
     @Test
+    void newTableIgnoresValuesThatOnlyTheSourceGenerates() throws IOException {
+        client.queryRows("CREATE TABLE pasted (id bigserial PRIMARY KEY, at timestamptz DEFAULT now())");
+        assertThat(
+                        client.queryRows(
+                                "SELECT data_type, column_default FROM information_schema.columns WHERE table_name = 'pasted' ORDER BY 1"))
+                .containsExactly("bigint|null", "timestamp with time zone|null");
+    }
+
+    @Test
+    void widenedDefaultKeepsItsValue() throws IOException {
+        client.queryRows("ALTER TABLE parcel ADD length real DEFAULT 0.1; ALTER TABLE parcel ALTER length TYPE float8");
+        assertThat(client.queryRows("SELECT adbin FROM pg_attrdef")).containsExactly("0.10000000149011612");
+    }
+
+    @Test
     void alterTableNeverReusesAColumnId() throws IOException {
         client.queryRows(
                 "ALTER TABLE parcel DROP COLUMN weight, ADD COLUMN weight numeric(5,2) DEFAULT 1 + 0.5, ALTER COLUMN id TYPE bigint");

@@ -101,6 +101,18 @@ class PrivilegeTest extends ServerTestBase {
     }
 
     @Test
+    void openTransactionWithDefinitionsKeepsNoRights() throws IOException {
+        client.queryRows("GRANT SELECT ON parcel TO analyst");
+        analyst.queryRows("BEGIN; ALTER ROLE analyst PASSWORD 'mine'; SAVEPOINT s");
+        client.queryRows("REVOKE SELECT ON parcel FROM analyst");
+        assertThat(analyst.queryError("TABLE parcel")).startsWith(DENIED);
+        client.queryRows("DROP ROLE analyst; CREATE USER analyst SUPERUSER");
+        assertThat(analyst.queryError("ROLLBACK TO s; COMMIT")).startsWith(DENIED);
+        assertThat(server.getCatalogService().getCatalog().findRole("analyst").scramVerifier())
+                .isNull();
+    }
+
+    @Test
     void onlyASuperuserAdministers() throws IOException {
         for (String statement : List.of(
                 "CREATE TABLE t (id int PRIMARY KEY)",
@@ -135,6 +147,22 @@ class PrivilegeTest extends ServerTestBase {
         client.queryRows("DROP SOURCE a");
         assertThat(server.getCatalogService().getCatalog().findRole("analyst").grants())
                 .isEmpty();
+    }
+
+    @Test
+    void grantsAreListed() throws IOException {
+        client.queryRows("""
+                CREATE SOURCE shard; CREATE VIEW v AS SELECT 1; GRANT INGEST ON SOURCE shard TO analyst;
+                GRANT SELECT (status) ON parcel TO analyst; GRANT SELECT ON v TO analyst""");
+        assertThat(client.queryRows("TABLE system.grants"))
+                .containsExactlyInAnyOrder(
+                        "analyst|INGEST|null|shard|null",
+                        "analyst|SELECT|public|parcel|status",
+                        "analyst|SELECT|public|v|null");
+        assertThat(
+                        client.queryRows(
+                                "SELECT relname, relacl FROM pg_class WHERE relacl IS NOT NULL; SELECT attname, attacl FROM pg_attribute WHERE attacl IS NOT NULL"))
+                .containsExactly("v|{analyst=r/livemirror}", "status|{analyst=r/livemirror}");
     }
 
     @Test

@@ -101,7 +101,7 @@ public final class FunctionRegistry {
         addKernel(signature, (_, _) -> RowKernels.fromLongOperator(function));
     }
 
-    void addSetReturningFunction(String signature, RowGenerator generator) {
+    public void addSetReturningFunction(String signature, RowGenerator generator) {
         addDefinition(signature, Volatility.DETERMINISTIC, true, null, generator);
     }
 

@@ -35,6 +35,11 @@ public final class PostgresNames {
         return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
     }
 
+    /** Returns the keywords that {@link #quoteIdentifier} quotes: all but the unreserved ones. */
+    public static Set<String> getKeywords() {
+        return KEYWORDS;
+    }
+
     private static Set<String> loadNames(String resourceName) {
         try (InputStream input =
                 Objects.requireNonNull(PostgresNames.class.getResourceAsStream(resourceName), resourceName)) {

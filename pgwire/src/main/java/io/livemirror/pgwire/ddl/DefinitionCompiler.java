@@ -21,6 +21,7 @@ import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
 import io.livemirror.sql.ast.DefinitionStatement.Grant;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the right to run a DDL statement, and translates it to a {@link CatalogChange}. */
 public final class DefinitionCompiler {
@@ -36,12 +37,29 @@ public final class DefinitionCompiler {
             RoleDefinition role,
             SearchPath searchPath,
             EvaluationContext context) {
-        if (!role.administrator() && !changesOwnPasswordOrSettings(statement, role.name())) {
+        requirePermission(statement, role);
+        CatalogChange change = translateStatement(statement, catalog, role, searchPath, context);
+        CatalogChange.Edit edit = (editor, notices) -> {
+            // The role can lose its rights, or be dropped, between the statement and the commit.
+            requirePermission(statement, editor.getCatalog().roles().get(role.id()));
+            change.edit().apply(editor, notices);
+        };
+        return new CatalogChange(change.commandTag(), edit, change.afterCommit());
+    }
+
+    private static void requirePermission(DefinitionStatement statement, @Nullable RoleDefinition role) {
+        if (role == null || !(role.administrator() || changesOwnPasswordOrSettings(statement, role.name()))) {
             throw new LivemirrorException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied: role \"%s\" is not a superuser, so it cannot change definitions"
-                            .formatted(role.name()));
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser can change definitions");
         }
+    }
+
+    private CatalogChange translateStatement(
+            DefinitionStatement statement,
+            Catalog catalog,
+            RoleDefinition role,
+            SearchPath searchPath,
+            EvaluationContext context) {
         TableStatements tables = new TableStatements(searchPath, context);
         return switch (statement) {
             case CreateTable create -> tables.compileCreate(create);

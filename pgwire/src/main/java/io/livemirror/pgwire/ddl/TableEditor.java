@@ -6,7 +6,9 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -183,9 +185,13 @@ public final class TableEditor {
     }
 
     private void replaceColumn(ColumnSchema column, String columnName, DataType type, boolean nullable) {
-        columns.set(
-                columns.indexOf(column),
-                new ColumnSchema(column.id(), columnName, type, nullable, column.defaultText()));
+        String defaultText = column.defaultText();
+        if (defaultText != null && column.type().kind() == TypeKind.REAL) {
+            // The shortest text of a real, such as 0.1, denotes another value as a double.
+            defaultText = TextFormat.formatObject(
+                    type, TextFormat.parseObject(column.type(), defaultText, ZoneOffset.UTC), ZoneOffset.UTC);
+        }
+        columns.set(columns.indexOf(column), new ColumnSchema(column.id(), columnName, type, nullable, defaultText));
     }
 
     private void requireUnusedName(String columnName) {

@@ -29,11 +29,16 @@ import io.livemirror.sql.binder.ConstantBinder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE and ALTER TABLE. */
 final class TableStatements {
+    /** The source generates the values of a serial column, so the mirror needs only its integer type. */
+    private static final Map<String, DataType> SERIAL_TYPES =
+            Map.of("smallserial", DataType.SMALLINT, "serial", DataType.INTEGER, "bigserial", DataType.BIGINT);
+
     private final SearchPath searchPath;
     private final EvaluationContext context;
 
@@ -109,7 +114,10 @@ final class TableStatements {
     }
 
     private ColumnSchema resolveColumn(ColumnDefinition column, boolean isNewTable) {
-        DataType type = ConstantBinder.resolveType(column.type());
+        DataType serialType = (!isNewTable || column.type().isArray())
+                ? null
+                : SERIAL_TYPES.get(column.type().name());
+        DataType type = serialType != null ? serialType : ConstantBinder.resolveType(column.type());
         ExpressionNode defaultValue = column.defaultValue();
         String defaultText =
                 defaultValue == null ? null : evaluateDefault(column.name(), defaultValue, type, isNewTable);

@@ -3,6 +3,7 @@ package io.livemirror.pgwire.server;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.scheduler.ThreadPriority;
 import io.livemirror.pgwire.protocol.MessageWriter;
 import io.livemirror.pgwire.protocol.OutputBuffer;
 import io.livemirror.pgwire.session.ChangedResultTypeException;
@@ -21,7 +22,11 @@ final class ResponseEncoder implements ResultReceiver {
     static final char CLOSE_COMPLETE = '3';
     static final char NO_DATA = 'n';
 
+    /** A reply of more rows is an export, whose formatting must not take the CPU from replay (journal/sql-connections.md). */
+    private static final long EXPORT_ROW_COUNT = 100_000;
+
     private final MessageWriter writer;
+    private long replyRowCount;
 
     ResponseEncoder(OutputStream output) {
         writer = new MessageWriter(output);
@@ -66,6 +71,7 @@ final class ResponseEncoder implements ResultReceiver {
     }
 
     void writeReadyForQuery(char transactionIndicator) {
+        replyRowCount = 0;
         writer.startMessage('Z').putByte(transactionIndicator);
         writer.finishMessage();
     }
@@ -123,6 +129,7 @@ final class ResponseEncoder implements ResultReceiver {
     public void onRows(RowFormat format, Batch batch) {
         int columnCount = format.columns().size();
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            countRow();
             OutputBuffer message = writer.startMessage('D');
             message.putShort(columnCount);
             for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
@@ -145,6 +152,7 @@ final class ResponseEncoder implements ResultReceiver {
 
     @Override
     public void onCopyData(byte[] data) {
+        countRow();
         writer.startMessage('d').putBytes(data);
         writer.finishMessage();
     }
@@ -168,6 +176,12 @@ final class ResponseEncoder implements ResultReceiver {
     @Override
     public void onEmptyQuery() {
         writer.writeEmptyMessage('I');
+    }
+
+    private void countRow() {
+        if (++replyRowCount == EXPORT_ROW_COUNT) {
+            ThreadPriority.lowerCurrentThread();
+        }
     }
 
     private OutputBuffer startReport(char type, String severity, String sqlStateCode, String text) {

@@ -90,8 +90,8 @@ public final class Session implements AutoCloseable {
         if (statements.isEmpty()) {
             state.receiver.onEmptyQuery();
         }
-        for (ParsedStatement parsed : statements) {
-            PreparedStatement statement = prepareParsed(parsed, List.of());
+        for (int index = 0; index < statements.size(); index++) {
+            PreparedStatement statement = prepareParsed(statements.get(index), List.of());
             if (!statement.parameterTypes().isEmpty()) {
                 throw new LivemirrorException(
                         SqlState.UNDEFINED_PARAMETER,
@@ -99,7 +99,10 @@ public final class Session implements AutoCloseable {
             }
             Portal portal = new Portal(statement, List.of(), executor.createScriptFormat(statement));
             try {
-                runPortal(portal, maxRowCount, new StatementExecutor.Mode(true, statements.size() > 1));
+                runPortal(
+                        portal,
+                        maxRowCount,
+                        new StatementExecutor.Mode(true, statements.size() > 1, index == statements.size() - 1));
             } finally {
                 portal.close();
             }
@@ -140,7 +143,7 @@ public final class Session implements AutoCloseable {
 
     /** Starts or continues a portal, and suspends it after {@code maxRowCount} rows. */
     public void executePortal(String name, long maxRowCount) {
-        runPortal(state.objects.getPortal(name), maxRowCount, new StatementExecutor.Mode(false, false));
+        runPortal(state.objects.getPortal(name), maxRowCount, new StatementExecutor.Mode(false, false, false));
     }
 
     /** Commits the implicit transaction, if there is one. */

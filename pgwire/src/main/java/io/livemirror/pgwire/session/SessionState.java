@@ -78,7 +78,7 @@ final class SessionState {
         } else if (setting.equals(Settings.SESSION_AUTHORIZATION)) {
             return activity.getRoleName();
         } else if (setting.equals(Settings.IS_SUPERUSER)) {
-            RoleDefinition role = findRole(transaction.getNewestCatalog(), settings.getValue(Settings.ROLE));
+            RoleDefinition role = findRole(getRoleCatalog(), settings.getValue(Settings.ROLE));
             return role != null && role.administrator() ? "on" : "off";
         }
         return settings.formatValue(setting);
@@ -132,12 +132,19 @@ final class SessionState {
         }
     }
 
+    /** Only a superuser's rights come from its uncommitted catalog, in which any other role could outlast a REVOKE. */
+    private Catalog getRoleCatalog() {
+        Catalog committed = service.environment.catalogService().getCatalog();
+        RoleDefinition sessionRole = committed.roles().get(sessionRoleId);
+        return sessionRole != null && sessionRole.administrator() ? transaction.getNewestCatalog() : committed;
+    }
+
     private @Nullable RoleDefinition findRole(Catalog catalog, String roleName) {
         return roleName.equals(NO_ROLE) ? catalog.roles().get(sessionRoleId) : catalog.findRole(roleName);
     }
 
     private RoleDefinition resolveRole(String roleName) {
-        Catalog catalog = transaction.getNewestCatalog();
+        Catalog catalog = getRoleCatalog();
         RoleDefinition sessionRole = catalog.roles().get(sessionRoleId);
         if (sessionRole == null) {
             throw new LivemirrorException(

@@ -21,7 +21,9 @@ import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.pgcatalog.RelationMetadata;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The session as one statement's expressions and virtual tables see it. It keeps the values of the statement's start. */
@@ -33,6 +35,7 @@ final class StatementContext implements EvaluationContext, CatalogSession {
     private final ZoneId timeZone;
     private final long transactionMicros;
     private final long statementMicros;
+    private final Map<String, RoleDefinition> rolesByName = new ConcurrentHashMap<>();
     private volatile @Nullable DatabaseMetadata metadata;
 
     StatementContext(SessionState state, Catalog catalog, List<Literal> parameters) {
@@ -143,7 +146,8 @@ final class StatementContext implements EvaluationContext, CatalogSession {
     @Override
     public boolean canSelect(String roleName, RelationMetadata relation, @Nullable String columnName) {
         int relationId = MetadataCache.getObjectId(relation.oid());
-        RoleDefinition reader = roleName.equals(role.name()) ? role : catalog.findRole(roleName);
+        RoleDefinition reader =
+                roleName.equals(role.name()) ? role : rolesByName.computeIfAbsent(roleName, catalog::findRole);
         if (relationId == 0 || reader == null) {
             return reader != null;
         }

@@ -34,8 +34,9 @@ final class StatementExecutor {
      *
      * @param isScript whether it came in a simple query, whose results describe themselves
      * @param isInScriptBlock whether that script has several statements, which makes it a transaction block
+     * @param endsScript whether it is the last of them, whose completion must follow the commit
      */
-    record Mode(boolean isScript, boolean isInScriptBlock) {}
+    record Mode(boolean isScript, boolean isInScriptBlock, boolean endsScript) {}
 
     private static final List<Column> EXPLAIN_COLUMNS = List.of(new Column("QUERY PLAN", DataType.TEXT));
 
@@ -86,7 +87,11 @@ final class StatementExecutor {
                 throw createUnrunnable();
             }
             portal.hasStarted = true;
-            state.receiver.onCompletion(runCommand(portal, parsed.statement(), mode));
+            String commandTag = runCommand(portal, parsed.statement(), mode);
+            if (mode.endsScript() && !state.transaction.isExplicit()) {
+                state.transaction.commitDefinitions();
+            }
+            state.receiver.onCompletion(commandTag);
             return;
         }
         boolean isFirstExecution = !portal.hasStarted;

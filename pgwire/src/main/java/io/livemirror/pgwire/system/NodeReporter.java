@@ -70,9 +70,10 @@ public final class NodeReporter {
     public static @Nullable Long readAnonymousMemoryBytes() {
         try {
             return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                    .filter(line -> line.startsWith("RssAnon:"))
+                    // The Z collector maps its heap as shared memory.
+                    .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
                     .map(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
-                    .findFirst()
+                    .reduce(Long::sum)
                     .orElse(null);
         } catch (IOException _) {
             return null;

@@ -51,6 +51,7 @@ public final class SystemTables {
                         .listSources(resources.sourceStatuses().get(), role);
             case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables();
             case "system.nodes" -> listNodes(catalog);
+            case "system.grants" -> GrantRows.listGrants(catalog);
             case "system.pins" -> listPins(catalog);
             case "system.queries" ->
                 streamSessions()

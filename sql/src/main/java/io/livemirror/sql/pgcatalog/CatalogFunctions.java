@@ -11,6 +11,7 @@ import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.binder.ConstantBinder;
 import io.livemirror.sql.parser.SqlParser;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class CatalogFunctions implements FunctionProvider {
         registerNameFunctions(registry);
         registerDefinitionFunctions(registry);
         registerSizeFunctions(registry);
+        registerListFunctions(registry);
         PrivilegeFunctions.registerFunctions(registry);
         ControlFunctions.registerFunctions(registry);
     }
@@ -84,6 +86,11 @@ public final class CatalogFunctions implements FunctionProvider {
                 registry,
                 (_, arguments) -> (Long) arguments.getFirst() == ServerRows.UTF8_ENCODING ? "UTF8" : "",
                 "pg_encoding_to_char(int4) name");
+        addFunction(
+                registry,
+                (_, arguments) ->
+                        ((String) arguments.getFirst()).equalsIgnoreCase("UTF8") ? ServerRows.UTF8_ENCODING : -1,
+                "pg_char_to_encoding(name) int4");
     }
 
     private static void registerNameFunctions(FunctionRegistry registry) {
@@ -119,7 +126,8 @@ public final class CatalogFunctions implements FunctionProvider {
                         new ObjectNames(session).isVisible(relation, readOid(arguments.getFirst())),
                 "pg_table_is_visible(oid) bool");
         // Types, functions, operators and collations are all in pg_catalog.
-        for (String kind : List.of("type", "function", "operator", "opclass", "collation", "conversion")) {
+        for (String kind :
+                List.of("type", "function", "operator", "opclass", "collation", "conversion", "statistics_obj")) {
             addFunction(registry, (_, _) -> true, "pg_" + kind + "_is_visible(oid) bool");
         }
         registry.addSessionFunction(
@@ -167,10 +175,22 @@ public final class CatalogFunctions implements FunctionProvider {
                 "pg_get_partkeydef(oid) text",
                 "pg_get_statisticsobjdef_columns(oid) text",
                 "pg_get_functiondef(oid) text",
+                "pg_get_function_sqlbody(oid) text",
                 "pg_get_function_result(oid) text",
                 "pg_get_function_arguments(oid) text",
                 "pg_get_function_identity_arguments(oid) text");
         addFunction(registry, (_, _) -> "", "pg_tablespace_location(oid) text");
+    }
+
+    private static void registerListFunctions(FunctionRegistry registry) {
+        registry.addSetReturningFunction(
+                "pg_partition_ancestors(regclass) relid:regclass", _ -> Collections.emptyIterator());
+        registry.addSetReturningFunction(
+                "pg_available_extensions() name:name, default_version:text, comment:text",
+                _ -> Collections.emptyIterator());
+        registry.addSetReturningFunction(
+                "pg_get_keywords() word:text",
+                _ -> PostgresNames.getKeywords().stream().sorted().iterator());
     }
 
     private static void registerSizeFunctions(FunctionRegistry registry) {

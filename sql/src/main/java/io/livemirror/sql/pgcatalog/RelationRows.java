@@ -1,11 +1,13 @@
 package io.livemirror.sql.pgcatalog;
 
+import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.pgcatalog.RelationMetadata.Attribute;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of the pg_catalog relations that describe tables, views and primary keys. */
 final class RelationRows {
@@ -42,6 +44,7 @@ final class RelationRows {
                             relation.attributes().size())
                     .setValue("relkind", relation.isView() ? "v" : "r")
                     .setValue("relam", relation.isView() ? 0 : HEAP_METHOD_OID)
+                    .setValue("relacl", formatAccessList(relation, null))
                     .setValue("relhasindex", relation.hasKey())
                     .setValue("relreplident", relation.hasKey() ? "d" : "n"));
             if (relation.hasKey()) {
@@ -64,6 +67,7 @@ final class RelationRows {
             for (int index = 0; index < relation.attributes().size(); index++) {
                 Attribute attribute = relation.attributes().get(index);
                 rows.add(describeAttribute(relation.oid(), attribute, index + 1)
+                        .setValue("attacl", formatAccessList(relation, attribute.name()))
                         .setValue("attnotnull", !attribute.nullable())
                         .setValue("atthasdef", attribute.defaultText() != null));
             }
@@ -171,6 +175,20 @@ final class RelationRows {
                         .setValue("schemaname", table.schemaName())
                         .setValue("relname", table.name())
                         .setValue("n_live_tup", session.estimateRowCount(table)));
+    }
+
+    /** Returns the grants on a relation, or those on only one of its columns, in the text form of {@code aclitem}. */
+    private @Nullable List<String> formatAccessList(RelationMetadata relation, @Nullable String columnName) {
+        if (!relation.hasKey() && !relation.isView()) {
+            return null;
+        }
+        List<String> items = metadata.getRoles().stream()
+                .filter(role -> !role.isSuperuser() && session.canSelect(role.name(), relation, columnName))
+                .filter(role -> columnName == null || !session.canSelect(role.name(), relation, null))
+                .map(role -> PostgresNames.quoteIdentifier(role.name()) + "=r/"
+                        + PostgresNames.quoteIdentifier(metadata.getOwner().name()))
+                .toList();
+        return items.isEmpty() ? null : items;
     }
 
     private List<VirtualRow> mapRelations(
