@@ -37,15 +37,18 @@ class LongQueryTest {
             connection.setAutoCommit(false);
             statement.setFetchSize(1000);
             ResultSet rows = statement.executeQuery("SELECT id, payload FROM item");
-            waitUntil(() -> assertThat(cluster.queryRows("SELECT count(*) FROM system.pins")).containsExactly(String.valueOf(2 * SOURCE_COUNT)));
+            waitUntil(() -> assertThat(cluster.queryRows("SELECT count(*) FROM system.pins"))
+                    .containsExactly(String.valueOf(2 * SOURCE_COUNT)));
             for (int source = 0; source < SOURCE_COUNT; source++) {
                 String truncation = formatTransaction(2, LOAD_MICROS + 60_000_000, "{'op':'truncate','table':'item'}");
                 cluster.ingest("source_" + source, truncation).requireSuccess();
             }
-            waitUntil(() -> assertThat(cluster.queryRows("SELECT count(*) FROM item")).containsExactly("0"));
+            waitUntil(() ->
+                    assertThat(cluster.queryRows("SELECT count(*) FROM item")).containsExactly("0"));
 
             String processId = String.valueOf(cluster.getNode(2).pid());
-            Commands.run(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + processId), "").requireSuccess();
+            Commands.run(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + processId), "")
+                    .requireSuccess();
             BitSet ids = new BitSet();
             int rowCount = 0;
             for (; rows.next(); rowCount++) {
@@ -62,8 +65,12 @@ class LongQueryTest {
             loadItems(cluster);
             // The table has about 40 MB.
             Sql.execute(connection, "SET query_memory_limit = '2MB'");
-            assertSpills(connection, "SELECT count(*) FROM item a JOIN item b ON a.payload = b.payload AND a.id = b.id", ROW_COUNT);
-            assertSpills(connection, "SELECT sum(n) FROM (SELECT count(*) n FROM item GROUP BY payload) counts", ROW_COUNT);
+            assertSpills(
+                    connection,
+                    "SELECT count(*) FROM item a JOIN item b ON a.payload = b.payload AND a.id = b.id",
+                    ROW_COUNT);
+            assertSpills(
+                    connection, "SELECT sum(n) FROM (SELECT count(*) n FROM item GROUP BY payload) counts", ROW_COUNT);
             assertSpills(
                     connection,
                     "SELECT count(*) FROM (SELECT id, row_number() OVER (PARTITION BY id % 1000 ORDER BY payload) n FROM item) numbered WHERE n = id / 1000 + 1",
@@ -73,7 +80,8 @@ class LongQueryTest {
 
     private static void assertSpills(Connection connection, String query, long expectedValue) throws SQLException {
         assertThat(Sql.queryRows(connection, query)).containsExactly(String.valueOf(expectedValue));
-        assertThat(Sql.queryRows(connection, "EXPLAIN ANALYZE " + query)).anyMatch(line -> line.contains("Spilled bytes"));
+        assertThat(Sql.queryRows(connection, "EXPLAIN ANALYZE " + query))
+                .anyMatch(line -> line.contains("Spilled bytes"));
     }
 
     private static void loadItems(TestCluster cluster) throws IOException, SQLException {
@@ -83,9 +91,11 @@ class LongQueryTest {
         }
         for (int source = 0; source < SOURCE_COUNT; source++) {
             String[] insertions = IntStream.range(source * ROWS_PER_SOURCE, (source + 1) * ROWS_PER_SOURCE)
-                    .mapToObj(id -> "{'op':'insert','table':'item','row':{'id':%d,'payload':'%06d%s'}}".formatted(id, id, PADDING))
+                    .mapToObj(id -> "{'op':'insert','table':'item','row':{'id':%d,'payload':'%06d%s'}}"
+                            .formatted(id, id, PADDING))
                     .toArray(String[]::new);
-            cluster.ingest("source_" + source, formatTransaction(1, LOAD_MICROS, insertions)).requireSuccess();
+            cluster.ingest("source_" + source, formatTransaction(1, LOAD_MICROS, insertions))
+                    .requireSuccess();
         }
     }
 }

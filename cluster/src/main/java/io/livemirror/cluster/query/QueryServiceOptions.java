@@ -19,7 +19,8 @@ public record QueryServiceOptions(
                 spillDirectory,
                 memoryBytes,
                 memoryBytes / 4 * 3,
-                Runtime.getRuntime().availableProcessors(),
+                Integer.getInteger(
+                        "livemirror.queryThreads", Runtime.getRuntime().availableProcessors()),
                 DEFAULT_MAX_RUNNING_QUERIES);
     }
 }

@@ -100,8 +100,7 @@ final class SnapshotChooser {
     private long findMinimumWatermark(List<SourceDefinition> sources, WatermarkView view) {
         long minimum = SourceWatermark.FINISHED_WATERMARK;
         for (SourceDefinition source : sources) {
-            SourceWatermark watermark = view.findSource(source.id());
-            minimum = Math.min(minimum, watermark == null ? SourceWatermark.NO_WATERMARK : watermark.watermarkMicros());
+            minimum = Math.min(minimum, getWatermark(source, view));
         }
         // Finished sources are complete at any time.
         return minimum == SourceWatermark.FINISHED_WATERMARK
@@ -123,10 +122,10 @@ final class SnapshotChooser {
                 return createUnready(
                         source, "has no watermark: it has sent no transaction or heartbeat", JOIN_TIMEOUT_NANOS);
             }
-            // Its own history is enough for a source that is read alone.
-            if (sources.size() > 1
-                    && timestampMicros < view.getHorizonMicros()
-                    && watermark.watermarkMicros() <= timestampMicros) {
+            // No horizon passes its own source's watermark, so only a more advanced source can refuse the timestamp.
+            if (timestampMicros < view.getHorizonMicros()
+                    && watermark.watermarkMicros() <= timestampMicros
+                    && sources.stream().anyMatch(other -> getWatermark(other, view) > timestampMicros)) {
                 return createUnready(
                         source,
                         "has not caught up with the other sources: its watermark is %s, and the oldest snapshot is %s"
@@ -137,6 +136,11 @@ final class SnapshotChooser {
             }
         }
         return null;
+    }
+
+    private static long getWatermark(SourceDefinition source, WatermarkView view) {
+        SourceWatermark watermark = view.findSource(source.id());
+        return watermark == null ? SourceWatermark.NO_WATERMARK : watermark.watermarkMicros();
     }
 
     private static Obstacle createUnready(SourceDefinition source, String problem, long timeoutNanos) {

@@ -17,6 +17,7 @@ import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.ProjectSink;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.RuntimeFilter;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.operator.TableFunctionSink;
 import io.livemirror.execution.operator.join.KeySet;
@@ -106,12 +107,7 @@ public final class PlanExecutor {
     private void executeNode(PlanNode node, NodeRun run) {
         NodeContext context = run.context();
         switch (node) {
-            case TableScan scan ->
-                run.outputMorsels(TableScans.open(
-                        run.scope().bindNode(scan, TableScan.class),
-                        run.scope().sources(),
-                        List.copyOf(run.filters()),
-                        context));
+            case TableScan scan -> executeScan(run.scope().bindNode(scan, TableScan.class), run);
             case Values values -> executeValues(values, run);
             case VirtualScan scan ->
                 run.outputMorsels(MorselSource.ofBatches(
@@ -174,6 +170,13 @@ public final class PlanExecutor {
         }
     }
 
+    private static void executeScan(TableScan scan, NodeRun run) {
+        List<RuntimeFilter> filters = run.filters().stream()
+                .map(filter -> filter.adaptToScan(scan.filter()))
+                .toList();
+        run.outputMorsels(TableScans.open(scan, run.scope().sources(), filters, run.context()));
+    }
+
     private static void executeValues(Values values, NodeRun run) {
         int batchCount = Math.ceilDiv(values.rows().size(), Batch.TARGET_ROW_COUNT);
         run.outputMorsels(MorselSource.ofReader(Math.min(1, batchCount), (_, sink) -> {
@@ -212,9 +215,8 @@ public final class PlanExecutor {
         List<ColumnFilter> filters = ColumnFilter.remapColumns(
                 run.filters(), column -> column < groupColumns.size() ? groupColumns.get(column) : -1);
         MorselSource result = null;
-        if (filters.isEmpty()
-                && !run.scope().sources().isEmpty()
-                && run.scope().references().isEmpty()) {
+        // Cached partial results ignore the runtime filters, but cost far less than a filtered scan.
+        if (!run.scope().sources().isEmpty() && run.scope().references().isEmpty()) {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
         }
         if (result == null) {

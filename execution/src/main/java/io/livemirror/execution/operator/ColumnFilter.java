@@ -1,11 +1,45 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** A runtime filter on one output column of a plan node, on its way down to a table scan. */
-public record ColumnFilter(int column, ValueFilter values) implements RuntimeFilter {
+/**
+ * A runtime filter on one output column of a plan node, on its way down to a table scan.
+ *
+ * @param isNeverNull whether the scan's own filter removes the column's nulls, so that this one need not keep them
+ */
+public record ColumnFilter(int column, ValueFilter values, boolean isNeverNull) implements RuntimeFilter {
+    public ColumnFilter(int column, ValueFilter values) {
+        this(column, values, false);
+    }
+
+    /** Returns this filter for a scan with {@code predicate}. A scan cannot apply a range to blocks whose nulls must stay. */
+    public RuntimeFilter adaptToScan(@Nullable Expression predicate) {
+        return new ColumnFilter(
+                column,
+                values,
+                predicate != null
+                        && Expressions.splitConjuncts(predicate).stream().anyMatch(this::rejectsNull));
+    }
+
+    private boolean rejectsNull(Expression conjunct) {
+        return switch (conjunct) {
+            case Expression.Not(Expression.IsNull(ColumnReference operand)) -> operand.index() == column;
+            case Expression.Comparison(ComparisonOperator operator, ColumnReference operand, Literal _) ->
+                operand.index() == column
+                        && operator != ComparisonOperator.DISTINCT
+                        && operator != ComparisonOperator.NOT_DISTINCT;
+            default -> false;
+        };
+    }
+
     /** Returns the filters on an input's columns. {@code columnMapping} returns -1 for a column of another origin. */
     public static List<ColumnFilter> remapColumns(List<ColumnFilter> filters, IntUnaryOperator columnMapping) {
         List<ColumnFilter> remapped = new ArrayList<>();
@@ -35,7 +69,7 @@ public record ColumnFilter(int column, ValueFilter values) implements RuntimeFil
 
     @Override
     public boolean acceptsNull() {
-        return values.acceptsNull();
+        return !isNeverNull && values.acceptsNull();
     }
 
     @Override

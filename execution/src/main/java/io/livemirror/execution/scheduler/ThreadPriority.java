@@ -10,8 +10,11 @@ import org.slf4j.LoggerFactory;
 
 /** Lowers a thread's OS priority. The JVM ignores {@link Thread#setPriority} on Linux, where nice values are per thread. */
 public final class ThreadPriority {
-    /** Against a thread of normal priority on the same core, this gets about a tenth of the time. */
-    private static final int NICE_VALUE = 10;
+    /**
+     * Against a thread of normal priority on the same core, 10 gets about a tenth of the time. 19 lets replay wake sooner
+     * but starves queries on a saturated machine; use it where cores are to spare (journal/query-scheduler.md).
+     */
+    private static final int NICE_VALUE = Integer.getInteger("livemirror.queryNice", 10);
 
     private static final int PRIO_PROCESS = 0;
     private static final int CALLING_THREAD = 0;

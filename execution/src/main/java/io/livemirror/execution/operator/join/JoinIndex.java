@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator.join;
 
+import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.operator.OperatorContext;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -116,7 +117,7 @@ final class JoinIndex {
     }
 
     private int findHomeSlot(long code) {
-        return KeySet.mapToIndex(KeySet.hashKey(code), slots.length);
+        return (int) (((KeyHashes.hashLong(code) >>> 32) * slots.length) >>> 32);
     }
 
     /** Returns the slot of {@code code}, or the empty one that it would take. With a bitmap, it must be a member. */

@@ -20,7 +20,7 @@ public final class KeySet implements ValueFilter {
 
     private static final int MAX_EXACT_BITS_PER_KEY = 256;
     private static final long MAX_EXACT_RANGE = 1L << 33;
-    private static final int BLOOM_BITS_PER_KEY = 16;
+    private static final int MIN_BLOOM_BITS_PER_KEY = 12;
     /** 16 KiB: it fits the L1 cache, and gives a small set almost no false positives. */
     private static final int MIN_BLOOM_BITS = 1 << 17;
 
@@ -52,7 +52,8 @@ public final class KeySet implements ValueFilter {
         boolean isExact = range >= 0
                 && range < Math.clamp((long) MAX_EXACT_BITS_PER_KEY * count, ALWAYS_EXACT_RANGE, MAX_EXACT_RANGE);
         // An exact bitmap ends with a zero bit, to which all values outside the range are mapped.
-        long bitCount = isExact ? range + 2 : Math.max((long) BLOOM_BITS_PER_KEY * count, MIN_BLOOM_BITS);
+        long bitCount =
+                isExact ? range + 2 : Long.highestOneBit(Math.max(2L * MIN_BLOOM_BITS_PER_KEY * count, MIN_BLOOM_BITS));
         KeySet set = new KeySet(
                 bounds.minimum(), bounds.maximum(), isExact, new long[(int) Math.ceilDiv(bitCount, Long.SIZE)]);
         boolean isShared = RowRanges.isSplit(count);
@@ -142,12 +143,13 @@ public final class KeySet implements ValueFilter {
 
     private int selectByBloomFilter(long[] values, int count, int[] selection) {
         long[] filter = words;
+        int indexShift = getBloomIndexShift();
         int selectedCount = 0;
         for (int index = 0; index < count; index++) {
             long hash = hashKey(values[index]);
-            long mask = computeBloomMask(hash);
+            long word = filter[(int) (hash >>> indexShift) & (filter.length - 1)];
             selection[selectedCount] = index;
-            selectedCount += (filter[mapToIndex(hash, filter.length)] & mask) == mask ? 1 : 0;
+            selectedCount += (int) (word >>> (hash >>> 22) & word >>> (hash >>> 28) & word >>> (hash >>> 34)) & 1;
         }
         return selectedCount;
     }
@@ -161,7 +163,7 @@ public final class KeySet implements ValueFilter {
                 continue;
             }
             long position = isExact ? keys[row] - minimum : hashKey(keys[row]);
-            int wordIndex = isExact ? (int) (position >>> 6) : mapToIndex(position, words.length);
+            int wordIndex = isExact ? (int) (position >>> 6) : (int) (position >>> getBloomIndexShift());
             if (wordIndex != pendingIndex) {
                 setBits(pendingIndex, pendingBits, isShared);
                 pendingIndex = wordIndex;
@@ -180,17 +182,16 @@ public final class KeySet implements ValueFilter {
         }
     }
 
-    static long hashKey(long key) {
-        long product = key * MULTIPLIER;
-        return (product ^ (product >>> 32)) * MULTIPLIER;
+    /** One multiplication, after folding the high half into the low one, which reaches the bits that are used. */
+    private static long hashKey(long key) {
+        return (key ^ (key >>> 32)) * MULTIPLIER;
     }
 
-    /** Maps the high bits of {@code hash} uniformly to an index below {@code length}. */
-    static int mapToIndex(long hash, int length) {
-        return (int) (((hash >>> 32) * length) >>> 32);
+    private int getBloomIndexShift() {
+        return Long.SIZE - Integer.numberOfTrailingZeros(words.length);
     }
 
     private static long computeBloomMask(long hash) {
-        return 1L << (hash >>> 14) | 1L << (hash >>> 20) | 1L << (hash >>> 26);
+        return 1L << (hash >>> 22) | 1L << (hash >>> 28) | 1L << (hash >>> 34);
     }
 }
