@@ -108,5 +108,6 @@ final class CheckpointTask implements Task {
     @Override
     public void release() {
         flushes.forEach(Task::release);
+        cuts.forEach(TableCut::closeSnapshots);
     }
 }

@@ -48,10 +48,10 @@ record TableCut(
                 table.getSchema(),
                 table.getNextRowId(),
                 table.getVersion().epochs(),
-                table.getTimeline().takeSnapshot(),
+                table.getTimeline().openSnapshot(),
                 table.getGroups().stream()
                         .map(group ->
-                                new Group(group, group.getChain().takeChainSnapshot(), flushedGroups.contains(group)))
+                                new Group(group, group.getChain().openChainSnapshot(), flushedGroups.contains(group)))
                         .toList(),
                 Arrays.stream(table.getVersion().runs())
                         .map(IndexRun::getObject)
@@ -61,6 +61,11 @@ record TableCut(
                 plans.stream()
                         .map(sources -> new FileWriteTask(context, table, sources, role, term))
                         .toList());
+    }
+
+    void closeSnapshots() {
+        insertions.close();
+        groups.forEach(captured -> captured.deletions.close());
     }
 
     /** Returns the table's entry in the manifest. The flushes must have been prepared. */

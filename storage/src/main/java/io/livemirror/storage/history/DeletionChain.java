@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class DeletionChain extends HistoryLog {
     /** Bounds the time of one collapse to about half a millisecond. */
-    private static final int MAX_TRIMMED_CHUNK_COUNT = 12;
+    private static final int MAX_TRIMMED_CHUNK_COUNT = 24;
 
     private volatile List<CollapsedSet> collapsedSets = List.of();
     private volatile long completeAfterTimestamp;
@@ -26,7 +26,7 @@ public final class DeletionChain extends HistoryLog {
     private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes) {}
 
     /** The deletions that a chain had at one moment. */
-    public static final class Snapshot {
+    public static final class Snapshot implements AutoCloseable {
         private final HistorySnapshot entries;
         private final List<CollapsedSet> sets;
 
@@ -50,6 +50,11 @@ public final class DeletionChain extends HistoryLog {
             entries.forEachEntry(pinTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.add((int) rowIndex));
             return rowIndexes.toArray();
         }
+
+        @Override
+        public void close() {
+            entries.close();
+        }
     }
 
     /** Creates a chain that will hold every deletion newer than {@code completeAfterTimestamp}. */
@@ -66,14 +71,16 @@ public final class DeletionChain extends HistoryLog {
         return !hasEntries() && collapsedSets.isEmpty();
     }
 
-    public Snapshot takeChainSnapshot() {
-        HistorySnapshot entries = takeSnapshot();
+    public Snapshot openChainSnapshot() {
+        HistorySnapshot entries = openSnapshot();
         return new Snapshot(entries, collapsedSets);
     }
 
     /** Sets the bits of the rows deleted after {@code timestamp}. Bit 0 of {@code words} is row {@code firstRowIndex}. */
     public void undoDeletions(long timestamp, int firstRowIndex, int rowCount, long[] words) {
-        takeSnapshot().setBitsOfNewerEntries(timestamp, firstRowIndex, rowCount, words);
+        try (HistorySnapshot entries = openSnapshot()) {
+            entries.setBitsOfNewerEntries(timestamp, firstRowIndex, rowCount, words);
+        }
         for (CollapsedSet set : collapsedSets) {
             if (set.pinTimestamp >= timestamp) {
                 IntConsumer setter = rowIndex -> words[(rowIndex - firstRowIndex) >>> 6] |= 1L << rowIndex;
@@ -84,13 +91,14 @@ public final class DeletionChain extends HistoryLog {
 
     /** Returns the rows deleted in the interval, or null if some of its entries have been trimmed. */
     public int @Nullable [] findDeletedRows(long afterTimestamp, long throughTimestamp) {
-        HistorySnapshot entries = takeSnapshot();
-        if (afterTimestamp < completeAfterTimestamp) {
-            return null;
+        try (HistorySnapshot entries = openSnapshot()) {
+            if (afterTimestamp < completeAfterTimestamp) {
+                return null;
+            }
+            IntArrayList rowIndexes = new IntArrayList();
+            entries.forEachEntry(afterTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.addInt((int) rowIndex));
+            return rowIndexes.toIntArray();
         }
-        IntArrayList rowIndexes = new IntArrayList();
-        entries.forEachEntry(afterTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.addInt((int) rowIndex));
-        return rowIndexes.toIntArray();
     }
 
     /**
@@ -104,7 +112,9 @@ public final class DeletionChain extends HistoryLog {
         if (expired.length == 0 && hasOnlyPinnedSets(pinTimestamps)) {
             return 0;
         }
-        collapsedSets = collapseEntries(new HistorySnapshot(expired), pinTimestamps);
+        try (HistorySnapshot dropped = openChunks(expired)) {
+            collapsedSets = collapseEntries(dropped, pinTimestamps);
+        }
         if (expired.length > 0) {
             completeAfterTimestamp = expired[expired.length - 1].getLastTimestamp();
             replaceLeadingChunks(expired.length, null);

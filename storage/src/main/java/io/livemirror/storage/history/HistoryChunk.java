@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A contiguous array of (timestamp, value) entries in timestamp order, on the heap or spilled to a mapped file. */
 public final class HistoryChunk {
-    private static final VarHandle ENTRY_COUNT = findEntryCount();
+    private static final VarHandle ENTRY_COUNT = FieldHandles.findIntField(MethodHandles.lookup(), "entryCount");
 
     private final long firstTimestamp;
     private volatile long @Nullable [] heapEntries;
@@ -55,6 +55,14 @@ public final class HistoryChunk {
         return entries == null ? 0 : (long) entries.length * Long.BYTES;
     }
 
+    /** Gives up the array, which no reader may be using. */
+    void recycleArray() {
+        long[] entries = heapEntries;
+        if (entries != null) {
+            ChunkArrayPool.releaseArray(entries);
+        }
+    }
+
     /** Returns the bytes to spill. The chunk must no longer be appended to. */
     public MemorySegment getContent() {
         return MemorySegment.ofArray(loadEntries()).asSlice(0, 2L * Long.BYTES * getEntryCount());
@@ -87,13 +95,5 @@ public final class HistoryChunk {
             }
         }
         return low;
-    }
-
-    private static VarHandle findEntryCount() {
-        try {
-            return MethodHandles.lookup().findVarHandle(HistoryChunk.class, "entryCount", int.class);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError(e.getMessage(), e);
-        }
     }
 }

@@ -1,27 +1,56 @@
 package io.livemirror.storage.history;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * (Timestamp, value) entries in timestamp order. One thread appends and trims; any thread may take a snapshot without a
- * lock. Entries are never moved: the log grows by adding a chunk, and is trimmed by dropping whole chunks.
+ * lock. Entries are never moved: the log grows by adding a chunk, and is trimmed by dropping whole chunks. Their
+ * arrays are reused if no snapshot is open.
  */
 public abstract class HistoryLog {
-    private static final int MIN_CHUNK_ENTRY_COUNT = 8;
-    private static final int MAX_CHUNK_ENTRY_COUNT = 2048;
+    private static final int MIN_CHUNK_ENTRY_COUNT = 16;
+    private static final VarHandle READER_COUNT = FieldHandles.findIntField(MethodHandles.lookup(), "readerCount");
     private static final HistoryChunk[] NO_CHUNKS = {};
     private static final long[] NO_ENTRIES = {};
 
     private volatile HistoryChunk[] chunks = NO_CHUNKS;
+    private volatile int readerCount;
     private @Nullable HistoryChunk tail;
     private long[] tailEntries = NO_ENTRIES;
     private int tailEntryCount;
     private long lastTimestamp = Long.MIN_VALUE;
 
-    public final HistorySnapshot takeSnapshot() {
-        return new HistorySnapshot(chunks);
+    public final HistorySnapshot openSnapshot() {
+        // Counted before the chunks are read, while a trim replaces the chunks before it reads the count.
+        READER_COUNT.getAndAdd(this, 1);
+        return new HistorySnapshot(this, chunks);
+    }
+
+    /** Opens chunks of {@link #findExpiredChunks}. */
+    protected final HistorySnapshot openChunks(HistoryChunk[] expired) {
+        READER_COUNT.getAndAdd(this, 1);
+        return new HistorySnapshot(this, expired);
+    }
+
+    final void removeReader() {
+        READER_COUNT.getAndAdd(this, -1);
+    }
+
+    /** Returns a value that depends on the cache lines that the next append writes, so that a batch can load them early. */
+    public final long touchTail() {
+        HistoryChunk chunk = tail;
+        return chunk == null
+                ? 0
+                : chunk.getFirstTimestamp() + tailEntries[Math.min(2 * tailEntryCount, tailEntries.length - 1)];
+    }
+
+    /** Drops all entries. */
+    public final void clearEntries() {
+        replaceLeadingChunks(chunks.length, null);
     }
 
     /** Returns the timestamp of the last entry ever appended. For the writer only. */
@@ -50,7 +79,8 @@ public abstract class HistoryLog {
     }
 
     private void appendChunk(long timestamp, long value) {
-        tailEntries = new long[2 * Math.clamp(2L * tailEntryCount, MIN_CHUNK_ENTRY_COUNT, MAX_CHUNK_ENTRY_COUNT)];
+        tailEntries = ChunkArrayPool.acquireArray(
+                Math.clamp(4L * tailEntryCount, MIN_CHUNK_ENTRY_COUNT, ChunkArrayPool.MAX_ENTRY_COUNT));
         tailEntries[0] = timestamp;
         tailEntries[1] = value;
         tailEntryCount = 1;
@@ -80,7 +110,13 @@ public abstract class HistoryLog {
         if (replacement != null) {
             remaining[0] = replacement;
         }
+        HistoryChunk[] previous = chunks;
         chunks = remaining;
+        if (readerCount == 0) {
+            for (int index = 0; index < count; index++) {
+                previous[index].recycleArray();
+            }
+        }
     }
 
     /** Adds the chunks that are on the heap to {@code target}. None of them is appended to afterwards. */

@@ -1,7 +1,8 @@
 package io.livemirror.storage.history;
 
-/** The entries that a {@link HistoryLog} had at one moment. Later appends and trims do not change it. */
-public final class HistorySnapshot {
+/** The entries that a {@link HistoryLog} had at one moment. Until it is closed, appends and trims do not change it. */
+public final class HistorySnapshot implements AutoCloseable {
+    private final HistoryLog log;
     private final HistoryChunk[] chunks;
     private final int tailEntryCount;
 
@@ -10,7 +11,8 @@ public final class HistorySnapshot {
         void acceptEntry(long timestamp, long value);
     }
 
-    HistorySnapshot(HistoryChunk[] chunks) {
+    HistorySnapshot(HistoryLog log, HistoryChunk[] chunks) {
+        this.log = log;
         this.chunks = chunks;
         tailEntryCount = chunks.length == 0 ? 0 : chunks[chunks.length - 1].getEntryCount();
     }
@@ -77,6 +79,11 @@ public final class HistorySnapshot {
             chunkIndex--;
         }
         return chunkIndex;
+    }
+
+    @Override
+    public void close() {
+        log.removeReader();
     }
 
     private int getEntryCount(int chunkIndex) {

@@ -30,7 +30,9 @@ public final class InsertionTimeline extends HistoryLog {
     public long findEndRowId(long timestamp) {
         // Read first: if it includes rows that are newer than the timestamp, the snapshot has their entries.
         long endRowId = nextRowId;
-        return takeSnapshot().findFirstNewerValue(timestamp, endRowId);
+        try (HistorySnapshot entries = openSnapshot()) {
+            return entries.findFirstNewerValue(timestamp, endRowId);
+        }
     }
 
     /** Drops entries at or below {@code timestamp}, but keeps the answer for each of the ascending {@code pinTimestamps}. */
@@ -39,12 +41,13 @@ public final class InsertionTimeline extends HistoryLog {
         if (expired.length == 0) {
             return;
         }
-        HistorySnapshot dropped = new HistorySnapshot(expired);
         PairArray kept = new PairArray(pinTimestamps.length);
-        for (long pinTimestamp : pinTimestamps) {
-            long endRowId = dropped.findFirstNewerValue(pinTimestamp, -1);
-            if (endRowId >= 0) {
-                kept.addPair(pinTimestamp + 1, endRowId);
+        try (HistorySnapshot dropped = openChunks(expired)) {
+            for (long pinTimestamp : pinTimestamps) {
+                long endRowId = dropped.findFirstNewerValue(pinTimestamp, -1);
+                if (endRowId >= 0) {
+                    kept.addPair(pinTimestamp + 1, endRowId);
+                }
             }
         }
         replaceLeadingChunks(expired.length, kept.getSize() == 0 ? null : createChunk(kept));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexRun implements AutoCloseable {
     private static final int LONGS_PER_RECORD = 3;
+    private static final int LONGS_PER_SUMMARY = 4;
 
     private final Mapping mapping;
     private final @Nullable RangeObject object;
@@ -26,7 +27,11 @@ public final class IndexRun implements AutoCloseable {
     private final long endRowId;
     private final long entryCount;
     private final RunPartition[] partitions;
-    private final long[] maxCodes;
+    private final long minCode;
+    private final long maxCode;
+    /** For each partition, its maximum code, minimum code, filter address and filter words: half a cache line. */
+    private final long[] summaries;
+
     private long firstVersionNumber;
 
     /** Verifies and opens the run in {@code mapping}, which it then owns. {@code object} is null for a local run. */
@@ -40,19 +45,23 @@ public final class IndexRun implements AutoCloseable {
         firstRowId = footer[0];
         endRowId = footer[1];
         partitions = new RunPartition[(int) footer[2]];
-        maxCodes = new long[partitions.length];
+        summaries = new long[partitions.length * LONGS_PER_SUMMARY];
         long[] records = readRecords(payload, partitions.length + 1);
         long address = payload.address();
         long totalCount = 0;
         for (int index = 0; index < partitions.length; index++) {
             int offset = index * LONGS_PER_RECORD;
-            maxCodes[index] = records[offset + 1];
-            partitions[index] = new RunPartition(
-                    records[offset], maxCodes[index], (int) records[offset + 2], firstRowId, endRowId, address);
-            address = partitions[index].getEndAddress();
-            totalCount += partitions[index].entryCount;
+            RunPartition partition = new RunPartition(
+                    records[offset], records[offset + 1], (int) records[offset + 2], firstRowId, endRowId, address);
+            partitions[index] = partition;
+            long[] summary = {partition.maxCode, partition.minCode, address, partition.filterWordCount};
+            System.arraycopy(summary, 0, summaries, index * LONGS_PER_SUMMARY, LONGS_PER_SUMMARY);
+            address = partition.getEndAddress();
+            totalCount += partition.entryCount;
         }
         entryCount = totalCount;
+        minCode = totalCount == 0 ? Long.MAX_VALUE : partitions[0].minCode;
+        maxCode = totalCount == 0 ? Long.MIN_VALUE : partitions[partitions.length - 1].maxCode;
     }
 
     public static IndexRun openObject(SourceObjects objects, RangeObject object) throws IOException {
@@ -69,17 +78,32 @@ public final class IndexRun implements AutoCloseable {
         return partitions;
     }
 
-    /** Returns the index of the first partition whose codes reach {@code code}, or the partition count. */
+    boolean isInBounds(long code) {
+        return code >= minCode && code <= maxCode;
+    }
+
+    /** Returns the index of the first partition whose codes reach {@code code}, which is in bounds. */
     int findPartitionIndex(long code) {
-        if (maxCodes.length == 0 || code > maxCodes[maxCodes.length - 1]) {
-            return maxCodes.length;
-        }
         int low = 0;
-        for (int length = maxCodes.length; length > 1; length -= length >>> 1) {
+        for (int length = partitions.length; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
-            low += maxCodes[low + half - 1] < code ? half : 0;
+            long pivot = summaries[(low + half - 1) * LONGS_PER_SUMMARY];
+            long difference = pivot - code;
+            // The sign of pivot - code, corrected for overflow, without a branch to mispredict.
+            low += half & (int) ((difference ^ ((pivot ^ code) & (difference ^ pivot))) >> 63);
         }
         return low;
+    }
+
+    /** Returns whether a partition exists and starts at or before {@code code}. */
+    boolean startsAtOrBefore(int partitionIndex, long code) {
+        return partitionIndex < partitions.length && summaries[partitionIndex * LONGS_PER_SUMMARY + 1] <= code;
+    }
+
+    long getFilterWordAddress(int partitionIndex, long hash) {
+        int offset = partitionIndex * LONGS_PER_SUMMARY;
+        return summaries[offset + 2]
+                + (long) CodeHashes.getFilterWordIndex(hash, (int) summaries[offset + 3]) * Long.BYTES;
     }
 
     /** Returns the uploaded object, or null if the run is a local file. */

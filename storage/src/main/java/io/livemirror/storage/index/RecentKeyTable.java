@@ -18,6 +18,9 @@ public final class RecentKeyTable implements AutoCloseable {
     private static final int SLOT_BYTES = 2 * Long.BYTES;
     private static final int MIN_SLOT_COUNT = 16;
     private static final int MAX_SLOT_COUNT = MemoryAccount.PAGE_BYTES / SLOT_BYTES;
+    /** Most probe sequences end within this many slots, which can be in the next cache line. */
+    private static final int PREFETCH_SLOT_DISTANCE = 3;
+
     private static final int REBUILD_LOAD_PERCENT = 76;
     private static final int GROW_LOAD_PERCENT = 60;
     private static final int MERGE_LOAD_PERCENT = 50;
@@ -54,16 +57,18 @@ public final class RecentKeyTable implements AutoCloseable {
         shrinkCursor = 0;
     }
 
-    /** Reads the home slot of each code. The loads are independent, so their cache misses overlap. */
+    /** Reads the first slots of each code, into {@code scratch} of twice {@code count}. The loads are independent, so their cache misses overlap. */
     public void prefetchSlots(long[] codes, int count, long[] scratch) {
         if (pageCount == 0) {
             return;
         }
         for (int index = 0; index < count; index++) {
             long hash = CodeHashes.computeHash(codes[index]);
-            scratch[index] = addresses[getDirectoryIndex(hash)] + getHomeOffset(hash);
+            long page = addresses[getDirectoryIndex(hash)];
+            scratch[2 * index] = page + getHomeOffset(hash);
+            scratch[2 * index + 1] = page + getHomeOffset(hash + PREFETCH_SLOT_DISTANCE);
         }
-        for (int index = 0; index < count; index++) {
+        for (int index = 0; index < 2 * count; index++) {
             scratch[index] = NativeMemory.getLong(scratch[index]);
         }
     }

@@ -29,7 +29,7 @@ final class RunPartition {
     final int codeBytes;
     final int rowIdBytes;
     private final long firstRowId;
-    private final long filterAddress;
+
     private final long directoryAddress;
     private final long entriesAddress;
 
@@ -43,7 +43,7 @@ final class RunPartition {
         bucketShift = Math.max(1, countBits(maxCode - minCode) - bucketBits);
         codeBytes = Math.ceilDiv(bucketShift, Byte.SIZE);
         rowIdBytes = Math.ceilDiv(countBits(endRowId - firstRowId), Byte.SIZE);
-        filterAddress = address;
+
         directoryAddress = address + (long) filterWordCount * Long.BYTES;
         entriesAddress = directoryAddress + (getBucketCount() + 1L) * Short.BYTES;
     }
@@ -66,10 +66,6 @@ final class RunPartition {
 
     long getEndAddress() {
         return getEntryAddress(entryCount);
-    }
-
-    long getFilterWordAddress(long hash) {
-        return filterAddress + (long) CodeHashes.getFilterWordIndex(hash, filterWordCount) * Long.BYTES;
     }
 
     /** The 32 bits at this address are the indexes of the bucket's first entry and of the next bucket's. */

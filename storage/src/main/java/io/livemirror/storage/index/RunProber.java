@@ -18,7 +18,9 @@ public final class RunProber {
     /** Consecutive slow batches that turn read-ahead on. One alone is usually a descheduled thread. */
     private static final int SLOW_BATCH_THRESHOLD = 3;
 
-    private RunPartition[] partitions = new RunPartition[64];
+    /** For each candidate, the index of its run above the index of its partition. */
+    private long[] partitionIds = new long[64];
+
     private int[] codeIndexes = new int[64];
     private long[] addresses = new long[64];
     private long[] values = new long[64];
@@ -36,50 +38,59 @@ public final class RunProber {
         long startNanos = System.nanoTime();
         readAddresses();
         applyFilters(codes);
+        for (int index = 0; index < candidateCount; index++) {
+            RunPartition partition = getPartition(runs, index);
+            addresses[index] = partition.getDirectoryAddress(partition.getBucket(codes[codeIndexes[index]]));
+        }
         readAddresses();
         for (int index = 0; index < candidateCount; index++) {
             int bounds = (int) values[index];
             bucketBounds[index] = bounds;
-            addresses[index] = partitions[index].getEntryAddress(((bounds & 0xFFFF) + (bounds >>> Short.SIZE)) >>> 1);
+            addresses[index] =
+                    getPartition(runs, index).getEntryAddress(((bounds & 0xFFFF) + (bounds >>> Short.SIZE)) >>> 1);
         }
         readAddresses();
         updateReadAhead(System.nanoTime() - startNanos);
-        collectMatches(codes, matches);
+        collectMatches(runs, codes, matches);
     }
 
     private void collectCandidates(IndexRun[] runs, long[] codes, int[] indexes, int count) {
         candidateCount = 0;
-        for (int index = 0; index < count; index++) {
-            long code = codes[indexes[index]];
-            long hash = CodeHashes.computeHash(code);
-            for (IndexRun run : runs) {
-                RunPartition[] runPartitions = run.getPartitions();
+        for (int runIndex = 0; runIndex < runs.length; runIndex++) {
+            IndexRun run = runs[runIndex];
+            for (int index = 0; index < count; index++) {
+                long code = codes[indexes[index]];
+                if (!run.isInBounds(code)) {
+                    continue;
+                }
                 // Entries with one code can continue in the next partition.
                 for (int partitionIndex = run.findPartitionIndex(code);
-                        partitionIndex < runPartitions.length && runPartitions[partitionIndex].minCode <= code;
+                        run.startsAtOrBefore(partitionIndex, code);
                         partitionIndex++) {
-                    RunPartition partition = runPartitions[partitionIndex];
-                    addCandidate(partition, indexes[index], partition.getFilterWordAddress(hash));
-                    if (partition.maxCode > code) {
-                        break;
-                    }
+                    long address = run.getFilterWordAddress(partitionIndex, CodeHashes.computeHash(code));
+                    addCandidate((long) runIndex << Integer.SIZE | partitionIndex, indexes[index], address);
                 }
             }
         }
     }
 
-    private void addCandidate(RunPartition partition, int codeIndex, long address) {
-        if (candidateCount == partitions.length) {
+    private void addCandidate(long partitionId, int codeIndex, long address) {
+        if (candidateCount == partitionIds.length) {
             int capacity = 2 * candidateCount;
-            partitions = Arrays.copyOf(partitions, capacity);
+            partitionIds = Arrays.copyOf(partitionIds, capacity);
             codeIndexes = Arrays.copyOf(codeIndexes, capacity);
             addresses = Arrays.copyOf(addresses, capacity);
             values = new long[capacity];
             bucketBounds = new int[capacity];
         }
-        partitions[candidateCount] = partition;
+        partitionIds[candidateCount] = partitionId;
         codeIndexes[candidateCount] = codeIndex;
         addresses[candidateCount++] = address;
+    }
+
+    private RunPartition getPartition(IndexRun[] runs, int candidateIndex) {
+        long partitionId = partitionIds[candidateIndex];
+        return runs[(int) (partitionId >>> Integer.SIZE)].getPartitions()[(int) partitionId];
     }
 
     private void readAddresses() {
@@ -94,21 +105,18 @@ public final class RunProber {
     private void applyFilters(long[] codes) {
         int keptCount = 0;
         for (int index = 0; index < candidateCount; index++) {
-            long code = codes[codeIndexes[index]];
-            long mask = CodeHashes.getFilterMask(CodeHashes.computeHash(code));
-            if ((values[index] & mask) == mask) {
-                RunPartition partition = partitions[index];
-                partitions[keptCount] = partition;
-                codeIndexes[keptCount] = codeIndexes[index];
-                addresses[keptCount++] = partition.getDirectoryAddress(partition.getBucket(code));
-            }
+            long missingBits =
+                    CodeHashes.getFilterMask(CodeHashes.computeHash(codes[codeIndexes[index]])) & ~values[index];
+            partitionIds[keptCount] = partitionIds[index];
+            codeIndexes[keptCount] = codeIndexes[index];
+            keptCount += Long.numberOfLeadingZeros(missingBits) / Long.SIZE;
         }
         candidateCount = keptCount;
     }
 
-    private void collectMatches(long[] codes, PairArray matches) {
+    private void collectMatches(IndexRun[] runs, long[] codes, PairArray matches) {
         for (int index = 0; index < candidateCount; index++) {
-            RunPartition partition = partitions[index];
+            RunPartition partition = getPartition(runs, index);
             long codeOffset = partition.getCodeOffset(codes[codeIndexes[index]]);
             int end = bucketBounds[index] >>> Short.SIZE;
             for (int entryIndex = partition.findFirstEntry(bucketBounds[index] & 0xFFFF, end, codeOffset);

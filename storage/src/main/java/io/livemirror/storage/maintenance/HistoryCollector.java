@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class HistoryCollector {
     /** Bounds the step's time when pins make it collapse entries into sets. */
-    private static final int MAX_COLLAPSED_CHUNK_COUNT = 16;
+    private static final int MAX_COLLAPSED_CHUNK_COUNT = 24;
 
     private final long horizon;
     private final long windowStart;

@@ -86,7 +86,7 @@ public abstract class RowGroupReplacement implements Task {
     public void release() {
         sources.forEach(source -> source.setReserved(false));
         if (target != null && !isInstalled) {
-            target.getData().releaseReference();
+            target.releaseResources();
         }
     }
 }

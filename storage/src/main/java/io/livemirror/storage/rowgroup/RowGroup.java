@@ -1,6 +1,7 @@
 package io.livemirror.storage.rowgroup;
 
 import io.livemirror.storage.history.DeletionChain;
+import io.livemirror.storage.history.HistorySnapshot;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.RangeObject;
 import java.lang.invoke.VarHandle;
@@ -103,12 +104,14 @@ public final class RowGroup {
     public void copyDeletions(List<RowGroup> sources, long afterTimestamp, long throughTimestamp) {
         PairArray deletions = new PairArray(64);
         for (RowGroup source : sources) {
-            source.chain.takeSnapshot().forEachEntry(afterTimestamp, throughTimestamp, (timestamp, rowIndex) -> {
-                long rowId = source.rowIds.getRowId((int) rowIndex);
-                if (rowId >= firstRowId && rowId < endRowId) {
-                    deletions.addPair(timestamp, rowIds.findRowIndex(rowId));
-                }
-            });
+            try (HistorySnapshot entries = source.chain.openSnapshot()) {
+                entries.forEachEntry(afterTimestamp, throughTimestamp, (timestamp, rowIndex) -> {
+                    long rowId = source.rowIds.getRowId((int) rowIndex);
+                    if (rowId >= firstRowId && rowId < endRowId) {
+                        deletions.addPair(timestamp, rowIds.findRowIndex(rowId));
+                    }
+                });
+            }
         }
         deleteRows(deletions);
     }
@@ -213,6 +216,12 @@ public final class RowGroup {
         previous.releaseReference();
     }
 
+    /** Frees the row group, which no pin can read. Open readers keep the columns. */
+    public void releaseResources() {
+        chain.clearEntries();
+        data.releaseReference();
+    }
+
     /** Ends the range of a write buffer at {@code nextRowId}, unless it ends earlier. */
     public void sealAt(long nextRowId) {
         endRowId = Math.min(endRowId, nextRowId);
@@ -266,7 +275,9 @@ public final class RowGroup {
 
     /** Returns the number of rows that a file written at {@code timestamp}, which has not been trimmed, would keep. */
     public int countUndeletedRows(long timestamp) {
-        return getLiveRowCount() + chain.takeSnapshot().countNewerEntries(timestamp);
+        try (HistorySnapshot entries = chain.openSnapshot()) {
+            return getLiveRowCount() + entries.countNewerEntries(timestamp);
+        }
     }
 
     /** Returns the number of the first source version that has this row group. */

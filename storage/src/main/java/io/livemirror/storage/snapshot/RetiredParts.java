@@ -40,7 +40,7 @@ public final class RetiredParts {
             if (!retired.group.isReserved()
                     && !pins.hasPinInVersions(retired.group.getFirstVersionNumber(), retired.endVersionNumber)) {
                 iterator.remove();
-                retired.group.getData().releaseReference();
+                retired.group.releaseResources();
             }
         }
         for (var iterator = runs.iterator(); iterator.hasNext(); ) {

@@ -13,11 +13,15 @@ public final class RowGroupList {
 
     private final RowGroup[] groups;
     private final long[] firstRowIds;
+    /** Only the last row group can be sealed later, and no row follows it until there is a new list. */
+    private final long[] endRowIds;
 
     private RowGroupList(List<RowGroup> ordered) {
         groups = ordered.toArray(RowGroup[]::new);
         firstRowIds = new long[groups.length];
         Arrays.setAll(firstRowIds, index -> groups[index].getFirstRowId());
+        endRowIds = new long[groups.length];
+        Arrays.setAll(endRowIds, index -> groups[index].getEndRowId());
     }
 
     public List<RowGroup> getAll() {
@@ -33,8 +37,8 @@ public final class RowGroupList {
         if (groups.length == 0) {
             return null;
         }
-        RowGroup group = groups[findFloorIndex(rowId)];
-        return rowId >= group.getFirstRowId() && rowId < group.getEndRowId() ? group : null;
+        int index = findFloorIndex(rowId);
+        return rowId >= firstRowIds[index] && rowId < endRowIds[index] ? groups[index] : null;
     }
 
     /** Returns the row groups whose ranges intersect the given one. */

@@ -18,7 +18,9 @@ final class RowLocator {
     /** (Probe index, row id) pairs that have the probe's code. */
     private final PairArray candidates;
 
-    private final long[] slotAddresses;
+    /** Receives the results of loads that only fill the cache. */
+    private final long[] scratch;
+
     private final int[] missedProbeIndexes;
     private final @Nullable RowGroup[] groups;
     private final int[] rowIndexes;
@@ -29,7 +31,7 @@ final class RowLocator {
 
     RowLocator(int maxProbeCount) {
         candidates = new PairArray(maxProbeCount);
-        slotAddresses = new long[maxProbeCount];
+        scratch = new long[2 * maxProbeCount];
         missedProbeIndexes = new int[maxProbeCount];
         groups = new RowGroup[maxProbeCount];
         rowIndexes = new int[maxProbeCount];
@@ -63,9 +65,17 @@ final class RowLocator {
         Arrays.fill(groups, 0, probeCount, null);
         collectRecentCandidates(table.getRecentKeys(), probes);
         resolveCandidates(version.groups(), floorRowId, probes);
-        if (version.runs().length == 0) {
-            return;
+        if (version.runs().length > 0) {
+            locateOlderRows(version, floorRowId, probes);
         }
+        for (int probeIndex = 0; probeIndex < probeCount; probeIndex++) {
+            RowGroup group = groups[probeIndex];
+            scratch[probeIndex] = group == null ? 0 : group.getChain().touchTail();
+        }
+    }
+
+    private void locateOlderRows(TableVersion version, long floorRowId, KeyProbes probes) {
+        int probeCount = probes.getProbeCount();
         int missedCount = 0;
         for (int probeIndex = 0; probeIndex < probeCount; probeIndex++) {
             missedProbeIndexes[missedCount] = probeIndex;
@@ -78,7 +88,7 @@ final class RowLocator {
 
     private void collectRecentCandidates(RecentKeyTable recentKeys, KeyProbes probes) {
         long[] codes = probes.getCodes();
-        recentKeys.prefetchSlots(codes, probes.getProbeCount(), slotAddresses);
+        recentKeys.prefetchSlots(codes, probes.getProbeCount(), scratch);
         candidates.clear();
         for (int probeIndex = 0; probeIndex < probes.getProbeCount(); probeIndex++) {
             for (int skipCount = 0; ; skipCount++) {

@@ -191,16 +191,16 @@ public final class ReplayBenchmark implements Clock {
             SourceStore store = stores.get(replica);
             for (byte[] encoded : batches) {
                 ChangeBatch batch = ChangeBatchCodec.decode(ByteBuffer.wrap(encoded), (id, _) -> store.findSchema(id));
-                long startNanos = System.nanoTime();
+                long startNanos = THREADS.getCurrentThreadCpuTime();
                 store.applyBatch(batch);
-                applyNanos.recordValue(System.nanoTime() - startNanos);
+                applyNanos.recordValue(THREADS.getCurrentThreadCpuTime() - startNanos);
             }
             store.advanceWatermark(watermark);
             store.advanceHorizon(watermark - HORIZON_GRACE_MICROS);
             for (boolean hasWork = true; hasWork; ) {
-                long startNanos = System.nanoTime();
+                long startNanos = THREADS.getCurrentThreadCpuTime();
                 hasWork = store.doWork();
-                workNanos.recordValue(System.nanoTime() - startNanos);
+                workNanos.recordValue(THREADS.getCurrentThreadCpuTime() - startNanos);
             }
         }
 
