@@ -14,6 +14,8 @@ public final class HistoryChunk {
     private final long firstTimestamp;
     private volatile long @Nullable [] heapEntries;
     private @Nullable MemorySegment spilledEntries;
+
+    @SuppressWarnings("UnusedVariable") // It is accessed through ENTRY_COUNT.
     private int entryCount;
 
     HistoryChunk(long firstTimestamp, long[] entries) {
