@@ -31,8 +31,8 @@ public record StorageConfiguration(
     }
 
     public static StorageConfiguration createDefault(Path spillDirectory, long memoryLimitBytes) {
-        // A hundred busy tables then keep their recent keys in about a third of the budget.
-        int indexRunRowCount = Math.clamp(memoryLimitBytes >> 14, 1 << 14, 1 << 20);
+        // A hundred busy tables then keep their recent keys in under half of the budget.
+        int indexRunRowCount = Math.clamp(memoryLimitBytes / 10_000, 1 << 14, 1 << 20);
         return new StorageConfiguration(
                 spillDirectory, memoryLimitBytes, 1 << 15, 1 << 19, indexRunRowCount, Duration.ofMillis(2500), 48);
     }

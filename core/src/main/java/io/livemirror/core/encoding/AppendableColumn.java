@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * last, incomplete block is on the heap.
  */
 public final class AppendableColumn implements EncodedColumn {
+    /** Versions of hot rows make a unique column look repetitive, and a large dictionary costs replay a cache miss per row. */
+    private static final int MAX_DICTIONARY_SIZE = 512;
+
     private final DataType type;
     private final SegmentAllocator allocator;
-    private final BlockEncoder encoder = new BlockEncoder();
+    private final BlockEncoder encoder = new BlockEncoder(MAX_DICTIONARY_SIZE);
+    private final BooleanSupplier isUnread;
     private VectorBuffer tail;
     private volatile Generation generation;
 
@@ -74,6 +79,12 @@ public final class AppendableColumn implements EncodedColumn {
 
     /** Creates an empty column. Memory from {@code allocator} must stay valid while the column is read. */
     public AppendableColumn(DataType type, SegmentAllocator allocator) {
+        this(type, allocator, () -> false);
+    }
+
+    /** Like the above, but reuses the arrays of the last block whenever {@code isUnread} says that no reader is open. */
+    public AppendableColumn(DataType type, SegmentAllocator allocator, BooleanSupplier isUnread) {
+        this.isUnread = isUnread;
         this.type = type;
         this.allocator = allocator;
         tail = new VectorBuffer(type);
@@ -125,15 +136,21 @@ public final class AppendableColumn implements EncodedColumn {
                 : Arrays.copyOf(previous.blocks, 2 * previous.blockCount);
         blocks[previous.blockCount] =
                 encoded.header().openBlock(data, () -> Objects.requireNonNull(encoder.getDictionary()));
-        // Readers may still hold the old tail, so it cannot be reused.
-        tail = tail.createEmptyCopy();
-        generation = new Generation(
+        Generation next = new Generation(
                 blocks,
                 previous.blockCount + 1,
                 encoder.getDictionary(),
                 previous.encodedStatistics.merge(encoded.header().statistics()),
                 previous.encodedByteSize + encoded.size(),
                 tail.toVector());
+        generation = next;
+        // A reader that opens after this check finds the new generation, which has no tail rows yet.
+        if (isUnread.getAsBoolean()) {
+            tail.reset();
+        } else {
+            tail = tail.createEmptyCopy();
+        }
+        next.tailVector = tail.toVector();
     }
 
     /** Returns the memory that the rows occupy, on and off the heap. It is exact only on the appending thread. */

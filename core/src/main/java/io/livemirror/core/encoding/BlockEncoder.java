@@ -21,6 +21,7 @@ public final class BlockEncoder {
     /** Shared by the columns that one thread encodes, because a node has thousands of open columns. */
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
+    private final int maxDictionarySize;
     private @Nullable StringInterner interner;
     private @Nullable Dictionary dictionary;
     private boolean isDictionaryClosed;
@@ -32,6 +33,14 @@ public final class BlockEncoder {
         final int[] codes = new int[EncodedColumn.BLOCK_ROW_COUNT];
         final long[] widenedCodes = new long[EncodedColumn.BLOCK_ROW_COUNT];
         final byte[] output = new byte[1 << 17];
+    }
+
+    public BlockEncoder() {
+        this(MAX_DICTIONARY_SIZE);
+    }
+
+    BlockEncoder(int maxDictionarySize) {
+        this.maxDictionarySize = maxDictionarySize;
     }
 
     /** Returns the dictionary that covers all blocks so far, or null if none of them uses one. */
@@ -73,7 +82,7 @@ public final class BlockEncoder {
                 && valueCount >= EncodedColumn.BLOCK_ROW_COUNT / 8
                 && interner.getSize() * 100 > valueCount * MAX_FIRST_BLOCK_DISTINCT_PERCENT;
         if (isMostlyDistinct
-                || interner.getSize() > MAX_DICTIONARY_SIZE
+                || interner.getSize() > maxDictionarySize
                 || interner.getDataSize() > MAX_DICTIONARY_BYTES) {
             return null;
         }

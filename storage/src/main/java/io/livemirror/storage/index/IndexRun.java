@@ -38,7 +38,8 @@ public final class IndexRun implements AutoCloseable {
     public IndexRun(Mapping mapping, @Nullable RangeObject object, String description) {
         this.mapping = mapping;
         this.object = object;
-        // Verification also maps the pages, so the replay thread takes no page fault for a run that is cached.
+        // The replay thread then takes no page fault for a run that stays cached.
+        NativeMemory.adviseRange(mapping.getSegment().address(), getByteSize(), NativeMemory.Advice.POPULATE_READ);
         MemorySegment payload = Envelope.readPayload(mapping.getSegment(), description);
         NativeMemory.adviseRange(payload.address(), payload.byteSize(), NativeMemory.Advice.RANDOM_ACCESS);
         long[] footer = readRecords(payload, 1);

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 /** The memory that all stores of a node share. Thread-safe. */
 public final class MemoryBudget implements AutoCloseable {
     private static final int HISTORY_LIMIT_DIVISOR = 8;
+    private static final long MAX_RESERVE_BYTES = 64 << 20;
 
     private final long limitBytes;
     private final PagePool pages;
@@ -31,7 +32,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     public MemoryBudget(long limitBytes, Executor background) {
         this.limitBytes = limitBytes;
-        pages = new PagePool(background);
+        pages = new PagePool(background, Math.min(limitBytes / 32, MAX_RESERVE_BYTES));
         bufferAccount = new MemoryAccount(pages);
         indexAccount = new MemoryAccount(pages);
         historyAccount = new MemoryAccount(pages);

@@ -22,7 +22,10 @@ public final class NativeMemory {
     public enum Advice {
         RANDOM_ACCESS(1),
         WILL_NEED(3),
-        HUGE_PAGES(14);
+        HUGE_PAGES(14),
+        /** Takes the page faults in the system call. In Java code they would delay every safepoint. */
+        POPULATE_READ(22),
+        POPULATE_WRITE(23);
 
         private final int code;
 

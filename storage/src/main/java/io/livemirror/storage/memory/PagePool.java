@@ -12,15 +12,16 @@ final class PagePool implements AutoCloseable {
 
     private static final int HUGE_PAGE_BYTES = 2 << 20;
     private static final int SLAB_BYTES = 8 << 20;
-    private static final int RESERVE_PAGE_COUNT = 2 * SLAB_BYTES / PAGE_BYTES;
 
     private final Executor background;
+    private final long reservePageCount;
     private final LongArrayList freePages = new LongArrayList();
     private final LongArrayList allocations = new LongArrayList();
     private boolean isPreparingSlab;
     private boolean isClosed;
 
-    PagePool(Executor background) {
+    PagePool(Executor background, long reserveBytes) {
+        reservePageCount = reserveBytes / PAGE_BYTES;
         this.background = background;
     }
 
@@ -32,7 +33,7 @@ final class PagePool implements AutoCloseable {
                 addSlab(allocateSlab());
             }
             page = freePages.removeAt(freePages.size() - 1);
-            shouldPrepareSlab = !isPreparingSlab && allocations.size() > 1 && freePages.size() < RESERVE_PAGE_COUNT;
+            shouldPrepareSlab = !isPreparingSlab && allocations.size() > 1 && freePages.size() < reservePageCount;
             isPreparingSlab |= shouldPrepareSlab;
         }
         if (shouldPrepareSlab) {
@@ -47,7 +48,11 @@ final class PagePool implements AutoCloseable {
 
     private void prepareSlab() {
         long allocation = allocateSlab();
-        NativeMemory.getSegment(alignSlab(allocation), SLAB_BYTES).fill((byte) 0);
+        // The call blocks changes to the address space, so it covers one huge page at a time.
+        for (long offset = 0; offset < SLAB_BYTES; offset += HUGE_PAGE_BYTES) {
+            NativeMemory.adviseRange(
+                    alignSlab(allocation) + offset, HUGE_PAGE_BYTES, NativeMemory.Advice.POPULATE_WRITE);
+        }
         synchronized (this) {
             isPreparingSlab = false;
             if (isClosed) {

@@ -20,5 +20,9 @@ public abstract class ReferenceCounted {
         }
     }
 
+    protected final boolean hasOneReference() {
+        return referenceCount.get() == 1;
+    }
+
     protected abstract void freeResources();
 }

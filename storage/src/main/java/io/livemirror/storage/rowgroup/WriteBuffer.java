@@ -34,7 +34,8 @@ public final class WriteBuffer extends RowData {
         this.schema = schema;
         this.account = account;
         columns = schema.columns().stream()
-                .map(column -> new AppendableColumn(column.type(), (size, _) -> allocateBlock(size)))
+                .map(column ->
+                        new AppendableColumn(column.type(), (size, _) -> allocateBlock(size), this::hasOneReference))
                 .toArray(AppendableColumn[]::new);
     }
 
