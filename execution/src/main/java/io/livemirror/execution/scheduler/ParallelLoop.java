@@ -34,7 +34,7 @@ final class ParallelLoop {
 
     void requestHelpers() {
         for (int count = 0; count < HELPER_FAN_OUT && reserveHelper(); count++) {
-            Request request = scheduler.submitBody(task, this::runHelper);
+            Request request = scheduler.submitBody(task, this::runHelper, false);
             synchronized (this) {
                 helperRequests.add(request);
             }

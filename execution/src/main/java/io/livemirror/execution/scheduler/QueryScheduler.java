@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.PriorityQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -16,21 +18,37 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request's deadline is its arrival time plus its task's {@linkplain QueryTask#getDelayNanos delay}. Urgent queries
  * therefore go first, and a long one still gets a time slice once it has waited for its delay.
+ *
+ * <p>The first thread of a query that is still {@linkplain QueryTask#isShort short} has normal OS priority and may take an
+ * extra slot, so it never waits for a scan that the OS has descheduled. All other threads have low OS priority.
  */
 public final class QueryScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int MAX_IDLE_THREADS_PER_SLOT = 4;
     private static final long IDLE_THREAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** The threads that are in {@link QueryTask#waitForConsumer}. */
     final AtomicInteger suspendedThreadCount = new AtomicInteger();
 
     private final int slotCount;
+    // After it is shut down, the caller starts the thread.
+    private final ThreadPoolExecutor threadStarter = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("query-starter").daemon().factory(),
+            (action, _) -> action.run());
     private final long originNanos = System.nanoTime();
     private final PriorityQueue<Request> requests =
             new PriorityQueue<>(Comparator.comparingLong(request -> request.deadlineNanos));
     // Last in, first out: the most recently used thread has the warmest cache, and surplus threads time out.
-    private final Deque<QueryThread> idleThreads = new ArrayDeque<>();
+    private final Deque<QueryThread> idleNormalThreads = new ArrayDeque<>();
+    private final Deque<QueryThread> idleLowThreads = new ArrayDeque<>();
+    /** Negative while short queries hold extra slots. */
     private int freeSlotCount;
+
     private int createdThreadCount;
     private volatile @Nullable Request firstRequest;
     private volatile boolean isClosed;
@@ -40,10 +58,17 @@ public final class QueryScheduler implements AutoCloseable {
         final QueryTask task;
         final @Nullable Runnable body;
         final @Nullable QueryThread thread;
+        final boolean hasNormalPriority;
         final long delayNanos;
         final long deadlineNanos;
 
-        private Request(QueryTask task, @Nullable Runnable body, @Nullable QueryThread thread, long arrivalNanos) {
+        private Request(
+                QueryTask task,
+                @Nullable Runnable body,
+                @Nullable QueryThread thread,
+                boolean hasNormalPriority,
+                long arrivalNanos) {
+            this.hasNormalPriority = hasNormalPriority;
             this.task = task;
             this.body = body;
             this.thread = thread;
@@ -55,6 +80,7 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount) {
         this.slotCount = slotCount;
         freeSlotCount = slotCount;
+        threadStarter.prestartCoreThread();
     }
 
     /** Returns the scheduling state of a new query or fragment. */
@@ -70,12 +96,14 @@ public final class QueryScheduler implements AutoCloseable {
     @Override
     public synchronized void close() {
         isClosed = true;
-        idleThreads.forEach(LockSupport::unpark);
+        threadStarter.shutdown();
+        idleNormalThreads.forEach(LockSupport::unpark);
+        idleLowThreads.forEach(LockSupport::unpark);
     }
 
     /** Runs {@code body} on a query thread once a slot is free. */
-    Request submitBody(QueryTask task, Runnable body) {
-        Request request = new Request(task, body, null, System.nanoTime() - originNanos);
+    Request submitBody(QueryTask task, Runnable body, boolean hasNormalPriority) {
+        Request request = new Request(task, body, null, hasNormalPriority, System.nanoTime() - originNanos);
         if (takeSlotOrEnqueue(request)) {
             grantSlot(request);
         }
@@ -89,7 +117,8 @@ public final class QueryScheduler implements AutoCloseable {
     }
 
     void acquireSlot(QueryTask task, QueryThread thread) {
-        if (!takeSlotOrEnqueue(new Request(task, null, thread, System.nanoTime() - originNanos))) {
+        if (!takeSlotOrEnqueue(
+                new Request(task, null, thread, thread.hasNormalPriority, System.nanoTime() - originNanos))) {
             while (thread.takeGrant() == null) {
                 LockSupport.park(this);
             }
@@ -105,8 +134,14 @@ public final class QueryScheduler implements AutoCloseable {
     }
 
     void yieldSlotIfRequested(QueryTask task, QueryThread thread, long nowNanos) {
+        if (thread.hasNormalPriority && !task.isShort()) {
+            thread.lowerPriority();
+            releaseSlot();
+            acquireSlot(task, thread);
+            return;
+        }
         Request first = firstRequest;
-        if (first == null || first.task == task) {
+        if (first == null || first.task == task || (thread.hasNormalPriority && !first.hasNormalPriority)) {
             return;
         }
         long delayNanos = task.getDelayNanos();
@@ -121,15 +156,24 @@ public final class QueryScheduler implements AutoCloseable {
     @Nullable
     Request waitForNextRequest(QueryThread thread) {
         Request next;
+        boolean isSurplus;
         synchronized (this) {
             next = pollRequestOrFreeSlot();
-            if (next != null && next.thread == null) {
+            if (next != null && next.thread == null && next.hasNormalPriority == thread.hasNormalPriority) {
                 return next;
             }
-            idleThreads.push(thread);
+            // Each long query turns a normal thread into a low one, which cannot be turned back.
+            Deque<QueryThread> idleThreads = getIdleThreads(thread.hasNormalPriority);
+            isSurplus = idleThreads.size() >= MAX_IDLE_THREADS_PER_SLOT * slotCount;
+            if (!isSurplus) {
+                idleThreads.push(thread);
+            }
         }
         if (next != null) {
             grantSlot(next);
+        }
+        if (isSurplus) {
+            return null;
         }
         long idleStartNanos = System.nanoTime();
         while (true) {
@@ -146,11 +190,15 @@ public final class QueryScheduler implements AutoCloseable {
     }
 
     private synchronized boolean removeIdleThread(QueryThread thread) {
-        return idleThreads.remove(thread);
+        return getIdleThreads(thread.hasNormalPriority).remove(thread);
+    }
+
+    private Deque<QueryThread> getIdleThreads(boolean hasNormalPriority) {
+        return hasNormalPriority ? idleNormalThreads : idleLowThreads;
     }
 
     private synchronized boolean takeSlotOrEnqueue(Request request) {
-        if (freeSlotCount > 0) {
+        if (freeSlotCount > getMinFreeSlotCount(request)) {
             freeSlotCount--;
             return true;
         }
@@ -160,13 +208,29 @@ public final class QueryScheduler implements AutoCloseable {
     }
 
     private synchronized @Nullable Request pollRequestOrFreeSlot() {
-        Request next = requests.poll();
-        if (next == null) {
+        Request next = requests.peek();
+        if (next == null || freeSlotCount < getMinFreeSlotCount(next)) {
             freeSlotCount++;
-        } else {
-            firstRequest = requests.peek();
+            return null;
         }
+        requests.poll();
+        firstRequest = requests.peek();
         return next;
+    }
+
+    private int getMinFreeSlotCount(Request request) {
+        return request.hasNormalPriority ? -slotCount : 0;
+    }
+
+    private void startThread(QueryThread thread, Request request) {
+        // A new thread inherits the OS priority of the thread that starts it.
+        if (request.hasNormalPriority
+                && Thread.currentThread() instanceof QueryThread starter
+                && !starter.hasNormalPriority) {
+            threadStarter.execute(thread::start);
+        } else {
+            thread.start();
+        }
     }
 
     private void grantSlot(Request request) {
@@ -174,12 +238,12 @@ public final class QueryScheduler implements AutoCloseable {
         int threadNumber = 0;
         if (thread == null) {
             synchronized (this) {
-                thread = idleThreads.poll();
+                thread = getIdleThreads(request.hasNormalPriority).poll();
                 threadNumber = thread == null ? ++createdThreadCount : 0;
             }
         }
         if (thread == null) {
-            new QueryThread(this, "query-" + threadNumber, request).start();
+            startThread(new QueryThread(this, "query-" + threadNumber, request), request);
         } else {
             thread.grantSlot(request);
         }

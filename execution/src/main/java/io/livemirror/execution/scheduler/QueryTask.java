@@ -21,7 +21,7 @@ public final class QueryTask {
 
     private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final int MAX_SUSPENDED_THREADS = 64;
-    private static final long[] LEVEL_END_MILLIS = {3, 50, 1_000, 10_000};
+    private static final long[] LEVEL_END_MILLIS = {5, 50, 1_000, 10_000};
     private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 50, 200};
     private static final long[] DEFAULT_DELAY_MILLIS = {2, 60, 100, 200, 400};
 
@@ -54,7 +54,7 @@ public final class QueryTask {
 
     /** Runs {@code body} on a query thread, once per task. It runs even if the task is cancelled first. */
     public void start(Runnable body) {
-        scheduler.submitBody(this, body);
+        scheduler.submitBody(this, body, true);
     }
 
     /** Makes the task's threads throw {@code cause} when they next yield or wait. The first cause stays. */
@@ -168,6 +168,11 @@ public final class QueryTask {
     private @Nullable RuntimeException findStopCause() {
         ParallelLoop loop = QueryThread.getCurrent().currentLoop;
         return cancellation != null || loop == null ? cancellation : loop.findFailure();
+    }
+
+    /** Returns whether the task has used so little CPU time that it may compete with replay on one core. */
+    boolean isShort() {
+        return runNanos.get() < TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[hasFreshnessLimit ? 1 : 0]);
     }
 
     boolean mayAddHelpers() {

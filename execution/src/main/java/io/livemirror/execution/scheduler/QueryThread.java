@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A thread of the {@link QueryScheduler}. It has a low OS priority, so that replay and the log preempt it. */
+/** A thread of the {@link QueryScheduler}. Its OS priority can be lowered, so that replay preempts it, but not raised. */
 final class QueryThread extends Thread {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
     private static final long STACK_BYTES = 8 << 20;
+
+    boolean hasNormalPriority = true;
 
     long sliceStartNanos;
     long accountedNanos;
@@ -39,11 +41,16 @@ final class QueryThread extends Thread {
 
     @Override
     public void run() {
-        ThreadPriority.lowerCurrentThread();
+
         boolean hasRun = runRequest(takeGrant());
         while (hasRun) {
             hasRun = runRequest(scheduler.waitForNextRequest(this));
         }
+    }
+
+    void lowerPriority() {
+        hasNormalPriority = false;
+        ThreadPriority.lowerCurrentThread();
     }
 
     void startTimeSlice() {
@@ -76,6 +83,9 @@ final class QueryThread extends Thread {
     private boolean runRequest(@Nullable Request request) {
         if (request == null) {
             return false;
+        }
+        if (hasNormalPriority && !request.hasNormalPriority) {
+            lowerPriority();
         }
         startTimeSlice();
         takeCpuNanos();

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 final class QuerySchedulerTest {
     @Test
-    void processesEachItemOnceWithinTheSlotLimit() {
+    void processesEachItemOnceWithinTheSlotsAndExtraSlots() {
         AtomicInteger runningCount = new AtomicInteger();
         AtomicInteger peakCount = new AtomicInteger();
         AtomicLong indexSum = new AtomicLong();
@@ -39,7 +40,7 @@ final class QuerySchedulerTest {
             futures.forEach(CompletableFuture::join);
         }
         assertThat(indexSum.get()).isEqualTo(10L * 199 * 200 / 2);
-        assertThat(peakCount.get()).isBetween(1, 3);
+        assertThat(peakCount.get()).isBetween(1, 2 * 3);
     }
 
     @Test
@@ -59,6 +60,28 @@ final class QuerySchedulerTest {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < 100_000; ) {
             Thread.onSpinWait();
         }
+    }
+
+    @Test
+    void longQueriesShareTheOrdinarySlots() {
+        AtomicInteger runningCount = new AtomicInteger();
+        AtomicInteger peakCount = new AtomicInteger();
+        try (QueryScheduler scheduler = new QueryScheduler(2)) {
+            List<QueryTask> tasks =
+                    Stream.generate(() -> scheduler.createTask(false)).limit(8).toList();
+            tasks.stream()
+                    .map(task -> CompletableFuture.runAsync(
+                            () -> task.runParallel(400, () -> _ -> {
+                                int count = QueryThread.getCurrent().hasNormalPriority ? 0 : 1;
+                                peakCount.accumulateAndGet(runningCount.addAndGet(count), Math::max);
+                                spinBriefly();
+                                runningCount.addAndGet(-count);
+                            }),
+                            task::start))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertThat(peakCount.get()).isBetween(1, 2);
     }
 
     @Test
