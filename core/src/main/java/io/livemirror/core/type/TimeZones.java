@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 public final class TimeZones {
     private static final Pattern POSIX_OFFSET =
             Pattern.compile("(?:[a-z]+|<[^>]*>)?([+-]?)(\\d{1,3})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
+    private static final Pattern POSIX_RULE = Pattern.compile("[^\\d,+-]*+[+-]?\\d{1,2}+[^\\d,+:-].*");
     private static final Map<String, String> REGION_NAMES = ZoneId.getAvailableZoneIds().stream()
             .collect(Collectors.toUnmodifiableMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
     private static final Map<String, ZoneOffset> ABBREVIATIONS = parseAbbreviations("""
@@ -51,6 +52,9 @@ public final class TimeZones {
         }
         Matcher matcher = POSIX_OFFSET.matcher(lowerName);
         if (!matcher.matches()) {
+            if (POSIX_RULE.matcher(lowerName).matches()) {
+                throw LivemirrorException.createUnsupported("the POSIX time zone rule \"" + name + "\"");
+            }
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
         }

@@ -43,10 +43,22 @@ public final class ExpressionProperties {
         if (node instanceof ArrayComparison comparison) {
             return isImmutable(comparison.predicate());
         }
-        boolean mayUseZone = node instanceof Call || node instanceof Cast;
+        boolean mayUseZone = (node instanceof Call call && !ignoresSessionZone(call)) || node instanceof Cast;
         return !mayUseZone
                 || !(hasTimeZone(node)
                         || Expressions.getChildren(node).stream().anyMatch(ExpressionProperties::hasTimeZone));
+    }
+
+    /** Returns whether a call that involves a timestamptz names its own zone, or needs none. */
+    private static boolean ignoresSessionZone(Call call) {
+        int argumentCount = call.arguments().size();
+        return switch (call.name()) {
+            case "date_bin", "isfinite", "greatest", "least", "array", "array_element" -> true;
+            case "to_timestamp" -> argumentCount == 1;
+            case "timezone" -> argumentCount == 2;
+            case "date_trunc", "date_add", "date_subtract" -> argumentCount == 3;
+            default -> call.name().equals("-") && call.type().kind() == TypeKind.INTERVAL;
+        };
     }
 
     private static boolean hasTimeZone(Expression node) {

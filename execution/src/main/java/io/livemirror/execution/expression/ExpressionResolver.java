@@ -95,9 +95,7 @@ public final class ExpressionResolver {
         if (name.equals("coalesce") || name.equals("greatest") || name.equals("least")) {
             DataType type = Coercions.findCommonType(name.toUpperCase(Locale.ROOT), CallResolver.getTypes(arguments));
             List<Expression> operands = coerceAll(arguments, type);
-            return name.equals("coalesce")
-                    ? new Coalesce(operands, type)
-                    : new Call(name, operands, checkComparable(type));
+            return name.equals("coalesce") ? new Coalesce(operands, type) : new Call(name, operands, type);
         }
         if (name.equals("nullif") && arguments.size() == 2) {
             return resolveNullIf(arguments.getFirst(), arguments.getLast());
@@ -234,7 +232,9 @@ public final class ExpressionResolver {
         if (elementType == null && elements.isEmpty()) {
             throw new LivemirrorException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
         }
-        elements.forEach(element -> DataType.ofArray(element.type()));
+        if (elements.stream().anyMatch(element -> element.type().kind() == TypeKind.ARRAY)) {
+            throw LivemirrorException.createUnsupported("a multidimensional array");
+        }
         DataType type =
                 elementType != null ? elementType : Coercions.findCommonType("ARRAY", CallResolver.getTypes(elements));
         if (elements.isEmpty()) {

@@ -127,6 +127,7 @@ final class SystemFunctions {
     }
 
     private static @Nullable Object findExtreme(Arguments row, int direction) {
+        ExpressionResolver.checkComparable(row.getResultType());
         Object extreme = null;
         for (Object value : row.getValues()) {
             if (value != null

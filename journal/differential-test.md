@@ -1,0 +1,43 @@
+# The differential test
+
+## Problem
+
+An answer that differs from PostgreSQL's is the worst kind of defect, and examples written by the author of a function
+share the author's beliefs about it.
+
+## Design
+
+`DifferentialTest` loads the same rows into PostgreSQL 18 and a three-node cluster, and compares values, column names,
+type OIDs and SQLSTATEs. Each query comes from its own seed.
+
+| Share | Generator | Why it is separate |
+| --- | --- | --- |
+| 50% | Joins, aggregates, subqueries, windows and set operations over ordinary values | Its expressions cannot fail. With errors allowed, the plan would decide whether a query fails. |
+| 10% | Filters, groups, joins and sorts of edge cases | It returns only ids and counts, because either of 1.0 and 1.00 may represent a group. |
+| 30% | Scalar templates over edge cases | Errors are compared here. |
+| 10% | The same templates with wrong and unknown types | It tests overload resolution. |
+
+The comparison allows four differences: row order without ORDER BY; the scale of a computed numeric in a relational
+query; digits after the 13th in a transcendental function; and which class 22 error is raised when several rows or
+operations fail, or when a date is malformed. The last is counted separately.
+
+## What it found
+
+The first 75,000 queries found these, all since fixed:
+
+- An aggregate that collects its input failed when several threads had no rows.
+- Evaluating an expression on a whole dictionary decoded a placeholder entry that was not a valid uuid.
+- `'2027-01-01'` was accepted as an interval, a jsonb subscript could have any type, and `right(text, -2147483648)`
+  differed.
+- A subscript was computed, and could overflow, for a null array.
+- Several SQLSTATEs differed, mostly because PostgreSQL has overloads for types that Livemirror lacks.
+
+One fix added an endless loop to the interval parser. The generated queries did not reach it, and the unit test that
+mutates input did. Mutated patterns and templates were therefore also compared with PostgreSQL once: 4,000 regular
+expressions had no difference, and 73 of 9,500 irregular dates, intervals and templates are still accepted by only one
+server or rejected with another code. None of the 9,500 gave two different values.
+
+## Not covered
+
+The tables are small, so their rows are in write buffers. Data files, spilling and the binary protocol have their own
+tests.
