@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one data file, a column at a time, in constant memory. {@link FileFormat} describes the layout. */
+/** Streams one data file, a column at a time, in constant memory. The layout is in docs/data-files.md. */
 public final class DataFileWriter {
     private static final int OUTPUT_BUFFER_SIZE = 1 << 17;
     /** Blocks start on a cache line, so that no vector load spans two. */

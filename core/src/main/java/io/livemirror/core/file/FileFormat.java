@@ -9,21 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The layout of a data file. All integers are little-endian.
- *
- * <pre>
- * file       = column* section* footer trailer
- * column     = block* dictionary directory
- * dictionary = entryCount:i32 length:i32* bytes            (empty if no block uses one)
- * directory  = (minimum:i64 maximum:i64 extent encoding:u8 width:u8 prefixLength:u8 hasNulls:u8)*
- * footer     = rowCount:i32 columnCount:i32 columnEntry* sectionCount:i32 (sectionId:i32 extent)*
- * columnEntry = columnId:i32 typeOid:i32 precision:i32 scale:i32 minimum:i64 maximum:i64 hasNulls:u8
- *               dictionary:extent directory:extent
- * extent     = offset:i64 size:i32 crc32c:i32
- * trailer    = footer:extent version:i32 magic:i32
- * </pre>
- *
- * The checksums form a tree from the trailer, so every byte that a reader uses is verified.
+ * The fixed-size structures of a data file, whose layout is in docs/data-files.md. The checksums form a tree from the
+ * trailer, so every byte that a reader uses is verified.
  */
 final class FileFormat {
     /** "LMDF". */

@@ -1,6 +1,8 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.execution.scan.ColumnRange;
+import io.livemirror.execution.scan.RangeIndex;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,13 +11,28 @@ import org.jspecify.annotations.Nullable;
 final class CachedPartial {
     /** Longer than a correction takes. The holder can also be a suspended query, which must not be waited for. */
     private static final long LOCK_TIMEOUT_MICROS = 2000;
+    /** The objects of a partial, apart from its arrays. */
+    private static final int OVERHEAD_BYTES = 1024;
 
-    /** The aggregate of the first {@code rowCount} rows that are visible at {@code timestamp} and pass the filter. */
+    /**
+     * The aggregate of the first {@code rowCount} rows that are visible at {@code timestamp} and pass the filter.
+     *
+     * @param boundIndexes the rows that the bounds of {@code timeRange} will pass next
+     */
     record Content(
             Aggregator aggregator,
             long timestamp,
             int rowCount,
-            @Nullable ColumnRange timeRange) {}
+            @Nullable ColumnRange timeRange,
+            List<RangeIndex> boundIndexes) {
+        long getRetainedBytes() {
+            long byteCount = aggregator.getRetainedBytes() + OVERHEAD_BYTES;
+            for (RangeIndex index : boundIndexes) {
+                byteCount += index.getRetainedBytes();
+            }
+            return byteCount;
+        }
+    }
 
     /** Guarded by {@link #tryLock}. */
     @Nullable

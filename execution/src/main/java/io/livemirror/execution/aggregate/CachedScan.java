@@ -25,8 +25,6 @@ final class CachedScan implements MorselSource {
             AggregateFunctions.createCall("count", List.of(), List.of(), false, AggregateCall.NO_FILTER, List.of());
     /** With more groups than this in a row group, merging its states is not much cheaper than scanning it. */
     private static final int MAX_GROUP_COUNT = 1 << 14;
-    /** The objects of a partial, apart from its arrays. */
-    private static final int PARTIAL_OVERHEAD_BYTES = 1024;
 
     private final ScanAggregate aggregate;
     private final AggregateCache.Query query;
@@ -116,8 +114,8 @@ final class CachedScan implements MorselSource {
             if (aggregator.getGroupCount() > MAX_GROUP_COUNT) {
                 query.close();
             }
-            long byteCount = aggregator.getRetainedBytes() + PARTIAL_OVERHEAD_BYTES;
-            partial.content = query.resizePartial(partial, byteCount) ? content : null;
+
+            partial.content = query.resizePartial(partial, content.getRetainedBytes()) ? content : null;
             writeStates(aggregator, states::add);
         } finally {
             partial.unlock();

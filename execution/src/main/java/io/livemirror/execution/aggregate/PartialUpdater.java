@@ -11,17 +11,23 @@ import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.scan.ColumnRange;
+import io.livemirror.execution.scan.RangeIndex;
 import io.livemirror.execution.scan.RowGroupScanner;
 import io.livemirror.storage.RowGroupView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's computation of a row group's partial aggregate: by a scan, or by correcting an earlier one. */
 final class PartialUpdater {
     /** Reading scattered rows costs this many times more per row than scanning. */
     private static final int SCATTERED_ROW_COST = 16;
+
+    private static final long LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(2);
+    /** One for each bound of the time range. */
+    private static final int MAX_BOUND_INDEX_COUNT = 2;
 
     private final ScanAggregate aggregate;
     private final AggregateLayout layout;
@@ -51,7 +57,7 @@ final class PartialUpdater {
 
     Content computeContent(RowGroup rowGroup) {
         Aggregator aggregator = new Aggregator(layout);
-        return addNewRows(rowGroup, aggregator, 0);
+        return addNewRows(rowGroup, aggregator, 0, new ArrayList<>(0));
     }
 
     /** Modifies {@code previous} to match the row group. Returns null if a scan is needed or cheaper. */
@@ -84,10 +90,16 @@ final class PartialUpdater {
                     isEarlier ? createAdder(aggregator) : remover);
             ColumnRange timeRange = aggregate.timeRange();
             if (remover.isExact && timeRange != null && previous.timeRange() != null) {
-                scanDifference(rowGroup, timeRange, previous.timeRange(), previous.rowCount(), createAdder(aggregator));
-                scanDifference(rowGroup, previous.timeRange(), timeRange, previous.rowCount(), remover);
+                for (ColumnRange entering : timeRange.subtract(previous.timeRange())) {
+                    scanTimeRange(rowGroup, entering, previous, createAdder(aggregator));
+                }
+                for (ColumnRange leaving : previous.timeRange().subtract(timeRange)) {
+                    scanTimeRange(rowGroup, leaving, previous, remover);
+                }
             }
-            return remover.isExact ? addNewRows(rowGroup, aggregator, previous.rowCount()) : null;
+            return remover.isExact
+                    ? addNewRows(rowGroup, aggregator, previous.rowCount(), previous.boundIndexes())
+                    : null;
         } catch (LivemirrorException e) {
             // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
             if (e.getSqlState().getCode().startsWith("22")) {
@@ -97,25 +109,53 @@ final class PartialUpdater {
         }
     }
 
-    private Content addNewRows(RowGroup rowGroup, Aggregator aggregator, int fromRow) {
+    private Content addNewRows(RowGroup rowGroup, Aggregator aggregator, int fromRow, List<RangeIndex> boundIndexes) {
         int rowCount = rowGroup.view.getRowCount();
         if (fromRow < rowCount) {
             scanner.scanVisibleRows(
                     rowGroup.view, rowGroup.columns, ranges, fromRow, rowCount, createAdder(aggregator));
         }
         scanner.reportScannedRows();
-        return new Content(aggregator, rowGroup.timestamp, rowCount, aggregate.timeRange());
+        return new Content(aggregator, rowGroup.timestamp, rowCount, aggregate.timeRange(), boundIndexes);
     }
 
-    /** Scans the visible rows below {@code rowCount} whose time is in {@code included} but not in {@code excluded}. */
-    private void scanDifference(
-            RowGroup rowGroup, ColumnRange included, ColumnRange excluded, int rowCount, BatchSink sink) {
-        for (ColumnRange part : included.subtract(excluded)) {
-            List<ColumnRange> partRanges = aggregate.listRanges(part);
-            if (!scanner.canPrune(rowGroup.columns, partRanges)) {
-                scanner.scanVisibleRows(rowGroup.view, rowGroup.columns, partRanges, 0, rowCount, sink);
+    /** Outputs the visible rows of {@code previous} that pass the filter with {@code part} as its time range. */
+    private void scanTimeRange(RowGroup rowGroup, ColumnRange part, Content previous, BatchSink sink) {
+        List<ColumnRange> partRanges = aggregate.listRanges(part);
+        if (scanner.canPrune(rowGroup.columns, partRanges)) {
+            return;
+        }
+        RangeIndex index = findBoundIndex(rowGroup, part, previous);
+        if (index != null) {
+            int[] rowIndexes = index.findVisibleRows(part, rowGroup.view);
+            scanner.scanListedRows(rowGroup.columns, partRanges, rowIndexes, rowIndexes.length, sink);
+        }
+        int fromRow = index == null ? 0 : index.rowCount();
+        if (fromRow < previous.rowCount()) {
+            scanner.scanVisibleRows(rowGroup.view, rowGroup.columns, partRanges, fromRow, previous.rowCount(), sink);
+        }
+    }
+
+    /** A bound that follows {@code now()} passes a few rows of many blocks, so those of the next minutes are indexed. */
+    private static @Nullable RangeIndex findBoundIndex(RowGroup rowGroup, ColumnRange part, Content previous) {
+        List<RangeIndex> indexes = previous.boundIndexes();
+        for (RangeIndex index : indexes) {
+            if (index.coversRange(part)) {
+                return index;
             }
         }
+        long upper = Math.max(part.upper(), part.upper() + LOOKAHEAD_MICROS);
+        RangeIndex index = RangeIndex.tryBuild(
+                rowGroup.columns[part.column()],
+                ColumnRange.ofBounds(part.column(), part.lower(), upper),
+                previous.rowCount());
+        if (index != null) {
+            if (indexes.size() == MAX_BOUND_INDEX_COUNT) {
+                indexes.removeFirst();
+            }
+            indexes.add(index);
+        }
+        return index;
     }
 
     private BatchSink createAdder(Aggregator aggregator) {

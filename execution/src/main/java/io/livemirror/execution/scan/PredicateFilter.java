@@ -67,6 +67,11 @@ final class PredicateFilter {
                 && !ExpressionProperties.isVolatile(predicate);
     }
 
+    /** Returns whether the predicate reads one column, which is then likely to be narrow. */
+    boolean isEvaluatedPerValue() {
+        return usesTables;
+    }
+
     /** Filters a block by table lookup, which never fails. Returns false, with no effect, if there is no table. */
     boolean tryFilterEncoded(EncodedColumn[] columns, int blockIndex, BlockSelection selection) {
         if (!usesTables) {

@@ -130,6 +130,11 @@ public final class RowGroupScanner {
         for (int from = 0; from < count; from += BLOCK_ROW_COUNT) {
             int[] rows = Arrays.copyOfRange(rowIndexes, from, Math.min(count, from + BLOCK_ROW_COUNT));
             int rowCount = rows.length;
+            for (int index = 0; index < predicates.length && rowCount > 0; index++) {
+                isPredicateDeferred[index] = !predicates[index].isEvaluatedPerValue();
+                rowCount =
+                        isPredicateDeferred[index] ? rowCount : predicates[index].filterRows(columns, rows, rowCount);
+            }
             for (ColumnRange range : ranges) {
                 rowCount = filterRows(columns[range.column()], range, rows, rowCount);
             }
@@ -137,7 +142,8 @@ public final class RowGroupScanner {
                 rowCount = filterRows(columns[test.column()], test, rows, rowCount);
             }
             for (int index = 0; index < predicates.length && rowCount > 0; index++) {
-                rowCount = predicates[index].filterRows(columns, rows, rowCount);
+                rowCount =
+                        isPredicateDeferred[index] ? predicates[index].filterRows(columns, rows, rowCount) : rowCount;
             }
             for (int column = 0; column < outputBuffers.length; column++) {
                 columns[column].gather(rows, 0, rowCount, outputBuffers[column]);

@@ -28,7 +28,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AggregateCacheTest {
     private static final List<List<Integer>> GROUPINGS =
@@ -48,10 +48,10 @@ class AggregateCacheTest {
 
     /** Rows change, row groups are rewritten, and both the snapshot and the time bounds move in either direction. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void cachedAnswerEqualsScan(int seed) {
+    @CsvSource({"1, 1000", "2, 150000", "3, 150000"})
+    void cachedAnswerEqualsScan(int seed, long timeStep) {
         Random random = new Random(seed);
-        ModelTable table = new ModelTable(seed);
+        ModelTable table = new ModelTable(seed, timeStep);
         table.commitChanges(5000, 0);
         table.startRowGroup();
         table.commitChanges(2500, 0);
@@ -64,7 +64,7 @@ class AggregateCacheTest {
                     List.of(CALLS.get(random.nextInt(CALLS.size())), CALLS.get(random.nextInt(5)))));
         }
         ThreadedContext context = new ThreadedContext(1 << 30, directory);
-        long bound = 3_000_000;
+        long bound = 3000 * timeStep;
         for (int step = 0; step < 40; step++) {
             long latest = table.commitChanges(random.nextInt(200), random.nextInt(step % 10 == 9 ? 900 : 60));
             switch (random.nextInt(10)) {
@@ -72,7 +72,7 @@ class AggregateCacheTest {
                 case 1 -> table.rewriteRowGroup();
                 default -> {}
             }
-            bound += random.nextInt(300_000) - 100_000;
+            bound += (random.nextInt(100) - 20) * timeStep;
             for (int index = 0; index < templates.size(); index++) {
                 if (random.nextInt(4) == 0) {
                     continue;

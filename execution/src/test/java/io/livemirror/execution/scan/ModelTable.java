@@ -57,6 +57,7 @@ public final class ModelTable {
     private static final int HISTORY_LENGTH = 3;
 
     private final Random random;
+    private final long timeStep;
     private final List<Group> groups = new ArrayList<>();
     private long timestamp;
     private long nextId;
@@ -84,6 +85,12 @@ public final class ModelTable {
     }
 
     public ModelTable(long seed) {
+        this(seed, 1000);
+    }
+
+    /** The time column ascends by about {@code timeStep} microseconds per row. */
+    public ModelTable(long seed, long timeStep) {
+        this.timeStep = timeStep;
         random = new Random(seed);
         groups.add(new Group());
     }
@@ -133,7 +140,7 @@ public final class ModelTable {
             chooseNull(4, (long) random.nextInt(200) - 20),
             chooseNull(
                     3, random.nextInt(40_000) == 0 ? Numeric.NAN : Numeric.ofUnscaled(random.nextInt(90_000) - 999, 2)),
-            chooseNull(100, 1000 * id + random.nextInt(500_000)),
+            chooseNull(100, timeStep * (id + random.nextInt(500))),
             "CODE-" + random.nextInt(10_000_000),
             random.nextInt(3000) == 0 ? Long.MAX_VALUE : (long) random.nextInt(20) - 5,
             chooseNull(5, random.nextBoolean())
