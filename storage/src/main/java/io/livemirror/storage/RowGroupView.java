@@ -2,7 +2,7 @@ package io.livemirror.storage;
 
 import org.jspecify.annotations.Nullable;
 
-/** One row group at the timestamp of a pin. Valid until the pin is closed. Thread-safe. */
+/** One row group at the timestamp of a pin. Reading it after the pin is closed fails. Thread-safe. */
 public interface RowGroupView {
     /** Returns an id that is unique in this process. With the same id, a row index always has the same values. */
     long getId();

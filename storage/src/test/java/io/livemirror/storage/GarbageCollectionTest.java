@@ -2,6 +2,7 @@ package io.livemirror.storage;
 
 import static io.livemirror.storage.fixture.ReplicaPair.BUFFER_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
@@ -114,6 +115,19 @@ class GarbageCollectionTest extends ReplicaPairTest {
         pins.forEach(SnapshotPin::close);
         pair.finishDelayedWork();
         assertThat(oldest.getRetainedBytes()).isZero();
+    }
+
+    @Test
+    void failsAScanWhosePinHasBeenClosed() {
+        SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.insertKeys(IntStream.range(0, BUFFER_ROW_COUNT)));
+        RowGroupView view = pin.getRowGroups(TABLE_ID).getFirst();
+        pin.close();
+        pin.close();
+        pair.finishDelayedWork();
+
+        assertThatThrownBy(() -> view.copyVisibility(0, 1, new long[1])).hasMessageEndingWith("has been released");
+        assertThatThrownBy(view::openReader).hasMessageEndingWith("has been released");
+        assertThatThrownBy(() -> pin.getRowGroups(TABLE_ID)).hasMessageEndingWith("has been released");
     }
 
     @Test

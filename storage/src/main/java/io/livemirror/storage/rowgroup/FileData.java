@@ -31,7 +31,7 @@ public final class FileData extends RowData {
     public FileData(Mapping mapping, String name) {
         this.mapping = mapping;
         file = DataFile.open(mapping.getSegment(), name);
-        rowIds = RowIdMap.decodeMap(file.readSection(ROW_IDS_SECTION));
+        rowIds = RowIdMap.openMap(file.readSection(ROW_IDS_SECTION));
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).get(Layouts.INT, 0);
     }
 
@@ -58,7 +58,7 @@ public final class FileData extends RowData {
             }
             writer.writeColumn(column.id(), column.type(), slices);
         }
-        writer.writeSection(ROW_IDS_SECTION, RowIdMap.create(rowIds).encodeMap());
+        writer.writeSection(ROW_IDS_SECTION, RowIdMap.encodeRowIds(rowIds));
         writer.writeSection(
                 SCHEMA_VERSION_SECTION,
                 ByteBuffer.allocate(Integer.BYTES)

@@ -6,6 +6,7 @@ import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.RangeObject;
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,9 @@ public final class RowGroup {
     private final long[] liveBits;
     private final DeletionChain chain;
     private final @Nullable RangeObject object;
+    private final int firstRowIndex;
     private volatile long endRowId;
+    private volatile int endRowIndex;
     private volatile RowData data;
     private int deletedCount;
     private long firstVersionNumber;
@@ -46,7 +49,9 @@ public final class RowGroup {
         this.liveBits = liveBits;
         this.object = object;
         chain = new DeletionChain(completeAfterTimestamp);
-        deletedCount = getEndRowIndex() - getFirstRowIndex() - Bitmaps.countSetBits(liveBits);
+        firstRowIndex = rowIds.countRowsBefore(firstRowId);
+        endRowIndex = rowIds.countRowsBefore(endRowId);
+        deletedCount = endRowIndex - firstRowIndex - Bitmaps.countSetBits(liveBits);
     }
 
     public static RowGroup createForBuffer(WriteBuffer buffer, long firstRowId, int capacity) {
@@ -187,19 +192,25 @@ public final class RowGroup {
         for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
             words[wordIndex] = ~words[wordIndex];
         }
-        Bitmaps.retainRange(words, words.length, getFirstRowIndex(), getEndRowIndex());
+        Bitmaps.retainRange(words, words.length, firstRowIndex, endRowIndex);
         return rowIds.getRowIds(Bitmaps.listSetBits(words));
     }
 
     /** Returns the columns with a new reference. The caller must hold a pin on this row group. Thread-safe. */
     public RowData openData() {
+        return Objects.requireNonNull(tryOpenData(), "the row group has been freed");
+    }
+
+    /** Returns the columns with a new reference, or null if they have been freed. Thread-safe. */
+    public @Nullable RowData tryOpenData() {
         while (true) {
             RowData current = data;
             if (current.tryAddReference()) {
                 return current;
             }
+            // Unless they were freed because a spill has just replaced them.
             if (current.equals(data)) {
-                throw new IllegalStateException("row group id=%d is read after its pin was closed".formatted(id));
+                return null;
             }
         }
     }
@@ -224,7 +235,10 @@ public final class RowGroup {
 
     /** Ends the range of a write buffer at {@code nextRowId}, unless it ends earlier. */
     public void sealAt(long nextRowId) {
-        endRowId = Math.min(endRowId, nextRowId);
+        if (nextRowId < endRowId) {
+            endRowIndex = rowIds.countRowsBefore(nextRowId);
+            endRowId = nextRowId;
+        }
     }
 
     public long getId() {
@@ -256,17 +270,13 @@ public final class RowGroup {
         return data instanceof WriteBuffer;
     }
 
-    private int getFirstRowIndex() {
-        return rowIds.countRowsBefore(firstRowId);
-    }
-
     public int getEndRowIndex() {
-        return rowIds.countRowsBefore(endRowId);
+        return endRowIndex;
     }
 
     /** Returns the number of stored rows in the range, live or not. */
     public int getStoredRowCount() {
-        return Math.min(getEndRowIndex(), data.getRowCount()) - getFirstRowIndex();
+        return Math.min(endRowIndex, data.getRowCount()) - firstRowIndex;
     }
 
     public int getLiveRowCount() {

@@ -1,21 +1,22 @@
 package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.Layouts;
+import io.livemirror.storage.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 
 /**
- * The ascending row ids of a row group's rows. Immutable. It takes no memory if they are consecutive, two bits per id
- * in their range if they are dense, and one long per row otherwise.
+ * The ascending row ids of a row group's rows, read in place from its data file and valid as long as that is. It takes
+ * no space if they are consecutive, two bits per id in their range if they are dense, and one long per row otherwise.
  */
 public final class RowIdMap {
-    private static final int IDS_PER_WORD = Integer.SIZE;
+    private static final int IDS_PER_WORD_SHIFT = 5;
     private static final int HEADER_LONG_COUNT = 3;
 
     private final Layout layout;
     private final long firstRowId;
     private final int rowCount;
-    private final long[] words;
+    private final long wordsAddress;
+    private final int wordCount;
 
     /** The ordinals are stored in data files. */
     private enum Layout {
@@ -25,61 +26,64 @@ public final class RowIdMap {
         SORTED_ARRAY
     }
 
-    private RowIdMap(Layout layout, long firstRowId, int rowCount, long[] words) {
+    private RowIdMap(Layout layout, long firstRowId, int rowCount, MemorySegment words) {
         this.layout = layout;
         this.firstRowId = firstRowId;
         this.rowCount = rowCount;
-        this.words = words;
+        wordsAddress = words.address();
+        wordCount = (int) (words.byteSize() / Long.BYTES);
     }
 
-    public static RowIdMap createConsecutive(long firstRowId, int rowCount) {
-        return new RowIdMap(Layout.CONSECUTIVE, firstRowId, rowCount, new long[0]);
+    static RowIdMap createConsecutive(long firstRowId, int rowCount) {
+        return new RowIdMap(Layout.CONSECUTIVE, firstRowId, rowCount, MemorySegment.NULL);
     }
 
-    /** Creates the map of {@code rowIds}, which are ascending and at least one. It may keep the array. */
-    public static RowIdMap create(long[] rowIds) {
-        long firstRowId = rowIds[0];
-        long idCount = rowIds[rowIds.length - 1] - firstRowId + 1;
-        if (idCount == rowIds.length) {
-            return createConsecutive(firstRowId, rowIds.length);
-        }
-        if (idCount / IDS_PER_WORD >= rowIds.length) {
-            return new RowIdMap(Layout.SORTED_ARRAY, firstRowId, rowIds.length, rowIds);
-        }
-        long[] words = new long[(int) Math.ceilDiv(idCount, IDS_PER_WORD)];
-        for (long rowId : rowIds) {
-            long offset = rowId - firstRowId;
-            words[(int) (offset / IDS_PER_WORD)] |= 1L << (offset % IDS_PER_WORD);
-        }
-        long rank = 0;
-        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-            int presentCount = Long.bitCount(words[wordIndex]);
-            words[wordIndex] |= rank << Integer.SIZE;
-            rank += presentCount;
-        }
-        return new RowIdMap(Layout.RANKED_BITMAP, firstRowId, rowIds.length, words);
-    }
-
-    static RowIdMap decodeMap(MemorySegment content) {
+    /** Opens the result of {@link #encodeRowIds} in native memory. */
+    static RowIdMap openMap(MemorySegment content) {
         return new RowIdMap(
                 Layout.values()[(int) content.getAtIndex(Layouts.LONG, 0)],
                 content.getAtIndex(Layouts.LONG, 1),
                 (int) content.getAtIndex(Layouts.LONG, 2),
-                content.asSlice(HEADER_LONG_COUNT * Long.BYTES).toArray(Layouts.LONG));
+                content.asSlice(HEADER_LONG_COUNT * Long.BYTES));
     }
 
-    byte[] encodeMap() {
+    /** Encodes {@code rowIds}, which are ascending and at least one, as the layout, the first id, the count and words. */
+    static byte[] encodeRowIds(long[] rowIds) {
+        long lastOffset = rowIds[rowIds.length - 1] - rowIds[0];
+        Layout layout = lastOffset == rowIds.length - 1
+                ? Layout.CONSECUTIVE
+                : lastOffset >>> IDS_PER_WORD_SHIFT < rowIds.length ? Layout.RANKED_BITMAP : Layout.SORTED_ARRAY;
+        long[] words = switch (layout) {
+            case CONSECUTIVE -> new long[0];
+            case RANKED_BITMAP -> createRankedBitmap(rowIds, (int) (lastOffset >>> IDS_PER_WORD_SHIFT) + 1);
+            case SORTED_ARRAY -> rowIds;
+        };
         byte[] encoded = new byte[(HEADER_LONG_COUNT + words.length) * Long.BYTES];
         MemorySegment content = MemorySegment.ofArray(encoded);
         content.setAtIndex(Layouts.LONG, 0, layout.ordinal());
-        content.setAtIndex(Layouts.LONG, 1, firstRowId);
-        content.setAtIndex(Layouts.LONG, 2, rowCount);
+        content.setAtIndex(Layouts.LONG, 1, rowIds[0]);
+        content.setAtIndex(Layouts.LONG, 2, rowIds.length);
         MemorySegment.copy(words, 0, content, Layouts.LONG, HEADER_LONG_COUNT * Long.BYTES, words.length);
         return encoded;
     }
 
-    public int getRowCount() {
-        return rowCount;
+    private static long[] createRankedBitmap(long[] rowIds, int wordCount) {
+        long[] words = new long[wordCount];
+        for (long rowId : rowIds) {
+            long offset = rowId - rowIds[0];
+            words[(int) (offset >>> IDS_PER_WORD_SHIFT)] |= 1L << (offset % Integer.SIZE);
+        }
+        long rank = 0;
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            int presentCount = Long.bitCount(words[wordIndex]);
+            words[wordIndex] |= rank << Integer.SIZE;
+            rank += presentCount;
+        }
+        return words;
+    }
+
+    private long readWord(long wordIndex) {
+        return NativeMemory.getLong(wordsAddress + wordIndex * Long.BYTES);
     }
 
     /** Returns the index of the row with {@code rowId}, or -1. */
@@ -92,12 +96,13 @@ public final class RowIdMap {
             return offset < rowCount ? (int) offset : -1;
         }
         if (layout == Layout.SORTED_ARRAY) {
-            return Math.max(-1, Arrays.binarySearch(words, rowId));
+            int rowIndex = findLastWord(0, rowId);
+            return readWord(rowIndex) == rowId ? rowIndex : -1;
         }
-        if (offset >>> 5 >= words.length) {
+        if (offset >>> IDS_PER_WORD_SHIFT >= wordCount) {
             return -1;
         }
-        long word = words[(int) (offset >>> 5)];
+        long word = readWord(offset >>> IDS_PER_WORD_SHIFT);
         // All ones if the id is absent. A branch here would serialize the cache misses of a batch of lookups.
         int absentMask = (((int) word >>> (int) offset) & 1) - 1;
         return computeRank(word, offset) | absentMask;
@@ -109,14 +114,11 @@ public final class RowIdMap {
             return 0;
         }
         long offset = rowId - firstRowId;
+        long wordIndex = offset >>> IDS_PER_WORD_SHIFT;
         return switch (layout) {
             case CONSECUTIVE -> (int) Math.min(offset, rowCount);
-            case RANKED_BITMAP ->
-                offset >>> 5 >= words.length ? rowCount : computeRank(words[(int) (offset >>> 5)], offset);
-            case SORTED_ARRAY -> {
-                int position = Arrays.binarySearch(words, rowId);
-                yield position >= 0 ? position : -position - 1;
-            }
+            case RANKED_BITMAP -> wordIndex >= wordCount ? rowCount : computeRank(readWord(wordIndex), offset);
+            case SORTED_ARRAY -> findLastWord(0, rowId - 1) + 1;
         };
     }
 
@@ -124,21 +126,22 @@ public final class RowIdMap {
         return (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ((1 << (int) offset) - 1));
     }
 
-    public long getRowId(int rowIndex) {
-        if (layout != Layout.RANKED_BITMAP) {
-            return layout == Layout.CONSECUTIVE ? firstRowId + rowIndex : words[rowIndex];
-        }
+    /** Returns the index of the last word whose bits from {@code shift} up are at most {@code limit}. */
+    private int findLastWord(int shift, long limit) {
         int low = 0;
-        int high = words.length - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (words[middle] >>> Integer.SIZE <= rowIndex) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
+        for (int length = wordCount; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            low += readWord(low + half) >>> shift <= limit ? half : 0;
         }
-        return selectRowId(low, rowIndex);
+        return low;
+    }
+
+    public long getRowId(int rowIndex) {
+        return switch (layout) {
+            case CONSECUTIVE -> firstRowId + rowIndex;
+            case RANKED_BITMAP -> selectRowId(findLastWord(Integer.SIZE, rowIndex), rowIndex);
+            case SORTED_ARRAY -> readWord(rowIndex);
+        };
     }
 
     /** Returns the ids of the ascending {@code rowIndexes}. */
@@ -147,7 +150,7 @@ public final class RowIdMap {
         int wordIndex = 0;
         for (int index = 0; index < rowIds.length; index++) {
             if (layout == Layout.RANKED_BITMAP) {
-                while (wordIndex + 1 < words.length && words[wordIndex + 1] >>> Integer.SIZE <= rowIndexes[index]) {
+                while (wordIndex + 1 < wordCount && readWord(wordIndex + 1) >>> Integer.SIZE <= rowIndexes[index]) {
                     wordIndex++;
                 }
                 rowIds[index] = selectRowId(wordIndex, rowIndexes[index]);
@@ -159,8 +162,8 @@ public final class RowIdMap {
     }
 
     private long selectRowId(int wordIndex, int rowIndex) {
-        long word = words[wordIndex];
+        long word = readWord(wordIndex);
         int selectedBit = Integer.expand(1 << (rowIndex - (int) (word >>> Integer.SIZE)), (int) word);
-        return firstRowId + (long) wordIndex * IDS_PER_WORD + Integer.numberOfTrailingZeros(selectedBit);
+        return firstRowId + ((long) wordIndex << IDS_PER_WORD_SHIFT) + Integer.numberOfTrailingZeros(selectedBit);
     }
 }

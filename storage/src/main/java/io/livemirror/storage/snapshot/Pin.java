@@ -10,17 +10,25 @@ import io.livemirror.storage.TableState;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RunProber;
 import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.memory.ReferenceCounted;
 import io.livemirror.storage.rowgroup.RowGroup;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A timestamp and the version of the source that was current when it was pinned. */
-public final class Pin implements SnapshotPin {
+/**
+ * A timestamp and the version of the source that was current when it was pinned. A call that reads mapped files holds a
+ * reference, so that a concurrent {@link #close} cannot unmap them.
+ */
+public final class Pin extends ReferenceCounted implements SnapshotPin {
+    private final AtomicBoolean isClosed = new AtomicBoolean();
     private final SnapshotRegistry registry;
     private final long timestamp;
     private volatile @Nullable SourceVersion version;
@@ -53,16 +61,28 @@ public final class Pin implements SnapshotPin {
     @Override
     public List<RowGroupView> getRowGroups(int tableId) {
         TableVersion table = findTable(tableId);
-        return table == null ? List.of() : createViews(table, _ -> true);
+        return table == null ? List.of() : readFiles(() -> createViews(table, _ -> true));
     }
 
     /** The hash table belongs to the replay thread, so the row groups that runs do not cover are all returned. */
     @Override
     public List<RowGroupView> findRowGroups(int tableId, Batch keys) {
         TableVersion table = findTable(tableId);
-        if (table == null) {
-            return List.of();
+        return table == null ? List.of() : readFiles(() -> createMatchingViews(table, keys));
+    }
+
+    private List<RowGroupView> readFiles(Supplier<List<RowGroupView>> reader) {
+        if (!tryAddReference()) {
+            throw createClosedError();
         }
+        try {
+            return reader.get();
+        } finally {
+            releaseReference();
+        }
+    }
+
+    private List<RowGroupView> createMatchingViews(TableVersion table, Batch keys) {
         KeyCoder coder = table.keyCoder();
         long[] codes = new long[keys.rowCount()];
         coder.computeCodes(coder.normalizeKeys(keys.columns(), codes.length), 0, codes.length, codes, 0);
@@ -84,9 +104,11 @@ public final class Pin implements SnapshotPin {
         long endRowId = table.timeline().findEndRowId(timestamp);
         List<RowGroupView> views = new ArrayList<>();
         for (RowGroup group : table.groups().findOverlapping(floorRowId, endRowId)) {
-            int rowCount = group.getRowIds().countRowsBefore(Math.min(endRowId, group.getEndRowId()));
+            int rowCount = endRowId >= group.getEndRowId()
+                    ? group.getEndRowIndex()
+                    : group.getRowIds().countRowsBefore(endRowId);
             if (rowCount > 0 && filter.test(group)) {
-                views.add(new PinnedRowGroup(group, timestamp, rowCount));
+                views.add(new PinnedRowGroup(this, group, rowCount));
             }
         }
         return views;
@@ -107,8 +129,28 @@ public final class Pin implements SnapshotPin {
         return registry.getRetiredParts().sumRetainedBytes(getVersionNumber());
     }
 
+    void checkOpen() {
+        // Orders the check after the reads that it validates.
+        VarHandle.acquireFence();
+        if (isClosed.get()) {
+            throw createClosedError();
+        }
+    }
+
+    LivemirrorException createClosedError() {
+        return new LivemirrorException(
+                SqlState.QUERY_CANCELED, "the snapshot at timestamp=%d has been released".formatted(timestamp));
+    }
+
     @Override
     public void close() {
+        if (isClosed.compareAndSet(false, true)) {
+            releaseReference();
+        }
+    }
+
+    @Override
+    protected void freeResources() {
         registry.removePin(this);
     }
 }

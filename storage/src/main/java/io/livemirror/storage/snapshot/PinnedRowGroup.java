@@ -6,8 +6,11 @@ import io.livemirror.storage.rowgroup.Bitmaps;
 import io.livemirror.storage.rowgroup.RowGroup;
 import org.jspecify.annotations.Nullable;
 
-/** The first {@code rowCount} rows of a row group at a pinned timestamp. */
-record PinnedRowGroup(RowGroup group, long timestamp, int rowCount) implements RowGroupView {
+/**
+ * The first {@code rowCount} rows of a row group at a pinned timestamp. History is collected as soon as the pin closes,
+ * which an expired lease can cause at any time, so each result is returned only if the pin was still open after it.
+ */
+record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroupView {
     @Override
     public long getId() {
         return group.getId();
@@ -20,17 +23,24 @@ record PinnedRowGroup(RowGroup group, long timestamp, int rowCount) implements R
 
     @Override
     public void copyVisibility(int firstWordIndex, int wordCount, long[] target) {
-        group.copyUndeletedBits(timestamp, firstWordIndex, wordCount, target);
+        group.copyUndeletedBits(pin.getTimestamp(), firstWordIndex, wordCount, target);
         Bitmaps.retainRange(target, wordCount, 0, Math.max(0, rowCount - firstWordIndex * Long.SIZE));
+        pin.checkOpen();
     }
 
     @Override
     public int @Nullable [] findDeletedRows(long afterTimestamp, long throughTimestamp) {
-        return group.getChain().findDeletedRows(afterTimestamp, throughTimestamp);
+        int[] rowIndexes = group.getChain().findDeletedRows(afterTimestamp, throughTimestamp);
+        pin.checkOpen();
+        return rowIndexes;
     }
 
     @Override
     public RowGroupReader openReader() {
-        return group.openData();
+        RowGroupReader reader = group.tryOpenData();
+        if (reader == null) {
+            throw pin.createClosedError();
+        }
+        return reader;
     }
 }

@@ -92,7 +92,8 @@ public final class SnapshotRegistry {
     }
 
     void removePin(Pin pin) {
-        if (pins.remove(pin) && isClosed) {
+        pins.remove(pin);
+        if (isClosed) {
             releaseUnpinnedParts();
         }
     }

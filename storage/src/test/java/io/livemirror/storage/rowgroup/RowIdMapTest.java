@@ -3,7 +3,8 @@ package io.livemirror.storage.rowgroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.vector.Vectors;
-import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,8 +18,13 @@ class RowIdMapTest {
         rowIds[0] = 1L << 40;
         Arrays.parallelPrefix(rowIds, Long::sum);
 
-        RowIdMap map =
-                RowIdMap.decodeMap(MemorySegment.ofArray(RowIdMap.create(rowIds).encodeMap()));
+        try (Arena arena = Arena.ofConfined()) {
+            assertMap(
+                    RowIdMap.openMap(arena.allocateFrom(ValueLayout.JAVA_BYTE, RowIdMap.encodeRowIds(rowIds))), rowIds);
+        }
+    }
+
+    private static void assertMap(RowIdMap map, long[] rowIds) {
 
         assertThat(map.getRowIds(Vectors.createRange(0, rowIds.length))).isEqualTo(rowIds);
         for (long rowId = rowIds[0] - 70; rowId < rowIds[rowIds.length - 1] + 70; rowId++) {
