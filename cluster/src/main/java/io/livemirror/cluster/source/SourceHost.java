@@ -5,6 +5,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
+import io.livemirror.log.loop.AffinityPool;
 import io.livemirror.log.loop.EventLoop;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.WalEnvironment;
@@ -22,8 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,13 +45,14 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     private static final int LOG_READ_THREAD_COUNT = 8;
     private static final int RESTORE_THREAD_COUNT = 4;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAX_REPLAY_WAIT = Duration.ofMillis(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
     private final EventLoop loop;
     private final ExecutorService writeExecutor;
     private final ExecutorService readExecutor;
     private final ExecutorService restoreExecutor;
-    private final ExecutorService replayExecutor;
+    private final AffinityPool replayPool;
     private final SourceNode node;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -72,15 +73,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         writeExecutor = createPool("log-write-", 1, onFailure);
         readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
         restoreExecutor = createPool("restore-", RESTORE_THREAD_COUNT, onFailure);
-        replayExecutor = new ForkJoinPool(
-                options.replayThreadCount(),
-                pool -> {
-                    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-                    thread.setName("replay");
-                    return thread;
-                },
-                (_, cause) -> onFailure.accept(cause),
-                true);
+        replayPool = new AffinityPool(options.replayThreadCount(), MAX_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));
         WalEnvironment environment = new WalEnvironment(
                 Disk.LOCAL,
                 options.logDirectory(),
@@ -89,7 +82,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 loop,
                 writeExecutor,
                 readExecutor);
-        node = new SourceNode(options, environment, transport, catalogs, storage, replayExecutor, restoreExecutor);
+        node = new SourceNode(options, environment, transport, catalogs, storage, replayPool::createSerialExecutor, restoreExecutor);
     }
 
     /**
@@ -106,7 +99,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         SourceHost host = new SourceHost(options, transport, catalogs, storage, fatalErrorHandler);
-        host.loop.start(host.node::runCycle);
+        host.loop.start(host::runCycle);
         return host;
     }
 
@@ -201,12 +194,19 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         } catch (LivemirrorException e) {
             LOGGER.warn("Stopping before all stores have closed: {}", e.getMessage());
         }
-        List.of(restoreExecutor, replayExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
+        List.of(restoreExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
+        replayPool.close();
         try {
             node.getLog().close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private long runCycle() {
+        long delayNanos = node.runCycle();
+        replayPool.wakeHelper();
+        return delayNanos;
     }
 
     private <T> T call(Supplier<T> query) {
@@ -225,12 +225,14 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     }
 
     private static ExecutorService createPool(String namePrefix, int threadCount, Consumer<Throwable> onFailure) {
-        return Executors.newFixedThreadPool(
-                threadCount,
-                Thread.ofPlatform()
+        return Executors.newFixedThreadPool(threadCount, createThreadFactory(namePrefix, onFailure));
+    }
+
+    private static ThreadFactory createThreadFactory(String namePrefix, Consumer<Throwable> onFailure) {
+        return Thread.ofPlatform()
                         .name(namePrefix, 1)
                         .daemon()
                         .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
-                        .factory());
+                        .factory();
     }
 }

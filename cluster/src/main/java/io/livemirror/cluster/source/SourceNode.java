@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +61,7 @@ public final class SourceNode implements IngestService, ServingStores {
             Transport transport,
             CatalogService catalogs,
             StorageEngine storage,
-            Executor replayExecutor,
+            Supplier<Executor> replayExecutors,
             Executor restoreExecutor)
             throws IOException {
         logExecutor = environment.logExecutor();
@@ -75,7 +76,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 clock,
                 environment.random(),
                 logExecutor,
-                replayExecutor,
+                replayExecutors,
                 restoreExecutor,
                 options.checkpointInterval(),
                 options.log().budgetBytes() / 4);

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Runs tasks one at a time, in order, on a shared executor. A running task sees the writes of all earlier ones. */
 public final class SerialExecutor implements Executor {
     /** Bounds how long other users of the shared executor wait. */
-    private static final int MAX_TASKS_PER_TURN = 8;
+    private static final int MAX_TASKS_PER_TURN = 2;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean scheduled = new AtomicBoolean();

@@ -4,12 +4,13 @@ import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.storage.StorageEngine;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
  * What replay runs on.
  *
- * @param replayExecutor runs the stores' single-writer work, and never blocks
+ * @param replayExecutors creates the serial executor of one store's single-writer work, which never blocks
  * @param restoreExecutor runs blocking object store calls
  * @param checkpointInterval how often a source with changes writes a checkpoint
  * @param retainedLogBytes how much write-ahead log a source may hold before it writes a checkpoint early
@@ -19,7 +20,7 @@ public record ReplayEnvironment(
         SteadyClock clock,
         RandomGenerator random,
         Executor logExecutor,
-        Executor replayExecutor,
+        Supplier<Executor> replayExecutors,
         Executor restoreExecutor,
         Duration checkpointInterval,
         long retainedLogBytes) {}

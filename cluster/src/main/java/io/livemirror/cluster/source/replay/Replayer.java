@@ -3,7 +3,6 @@ package io.livemirror.cluster.source.replay;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceState;
-import io.livemirror.log.loop.SerialExecutor;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.storage.SourceStore;
@@ -63,7 +62,7 @@ final class Replayer implements StoreListener {
         this.sourceId = sourceId;
         this.environment = environment;
         this.listener = listener;
-        executor = new SerialExecutor(environment.replayExecutor());
+        executor = environment.replayExecutors().get();
         appliedIndex = restoredIndex;
     }
 
