@@ -73,7 +73,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         writeExecutor = createPool("log-write-", 1, onFailure);
         readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
         restoreExecutor = createPool("restore-", RESTORE_THREAD_COUNT, onFailure);
-        replayPool = new AffinityPool(options.replayThreadCount(), MAX_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));
+        replayPool = new AffinityPool(
+                options.replayThreadCount(), MAX_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));
         WalEnvironment environment = new WalEnvironment(
                 Disk.LOCAL,
                 options.logDirectory(),
@@ -82,7 +83,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 loop,
                 writeExecutor,
                 readExecutor);
-        node = new SourceNode(options, environment, transport, catalogs, storage, replayPool::createSerialExecutor, restoreExecutor);
+        node = new SourceNode(
+                options, environment, transport, catalogs, storage, replayPool::createSerialExecutor, restoreExecutor);
     }
 
     /**
@@ -230,9 +232,9 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     private static ThreadFactory createThreadFactory(String namePrefix, Consumer<Throwable> onFailure) {
         return Thread.ofPlatform()
-                        .name(namePrefix, 1)
-                        .daemon()
-                        .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
-                        .factory();
+                .name(namePrefix, 1)
+                .daemon()
+                .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
+                .factory();
     }
 }

@@ -22,7 +22,7 @@ public record SourceHostOptions(
     public static SourceHostOptions createDefault(Path logDirectory) {
         return new SourceHostOptions(
                 logDirectory,
-                LogOptions.DEFAULT,
+                LogOptions.createDefault(),
                 Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 16),
                 Duration.ofSeconds(10),
                 Duration.ofMillis(500),

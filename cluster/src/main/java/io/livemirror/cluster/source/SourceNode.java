@@ -78,8 +78,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 logExecutor,
                 replayExecutors,
                 restoreExecutor,
-                options.checkpointInterval(),
-                options.log().budgetBytes() / 4);
+                options.checkpointInterval());
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());
         validator = new BatchValidator(catalogs);
         for (int sourceId : log.getRecoveredGroupIds()) {
@@ -182,11 +181,6 @@ public final class SourceNode implements IngestService, ServingStores {
         } else {
             stores.put(sourceId, store);
         }
-    }
-
-    /** Returns how much write-ahead log a slow follower or replay may hold before it must restore a checkpoint. */
-    long getMaximumRetainedLogBytes() {
-        return log.getOptions().budgetBytes() / 2;
     }
 
     public ReplicatedLog getLog() {

@@ -118,7 +118,7 @@ final class SourceReplica {
         long fedIndex = session == null ? group.getCommitIndex() : session.getFedIndex();
         group.setApplicationState(keepingUp, keepingUp && backlogBytes > BACKPRESSURE_BACKLOG_BYTES, fedIndex);
         ingest.process(tail, savedIndex);
-        committed.truncate(Math.min(fedIndex, group.computeReplicatedIndex()), node.getMaximumRetainedLogBytes());
+        committed.truncate(Math.min(fedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
     }
 

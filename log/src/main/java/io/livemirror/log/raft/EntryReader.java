@@ -11,15 +11,13 @@ import java.util.List;
 public final class EntryReader {
     private final RaftGroup group;
     private final WriteAheadLog wal;
-    private final int maximumBytes;
     private boolean reading;
     private long loadedIndex;
     private List<LogEntry> loadedEntries = List.of();
 
-    EntryReader(RaftGroup group, WriteAheadLog wal, int maximumBytes) {
+    EntryReader(RaftGroup group, WriteAheadLog wal) {
         this.group = group;
         this.wal = wal;
-        this.maximumBytes = maximumBytes;
     }
 
     /**
@@ -44,7 +42,7 @@ public final class EntryReader {
         for (long index = firstIndex;
                 index <= lastIndex
                         && (!cached || table.isCached(index))
-                        && log.countBytes(firstIndex - 1, index - 1) < maximumBytes;
+                        && log.countBytes(firstIndex - 1, index - 1) <= group.getWindowBytes() / 4;
                 index++) {
             entries.add(table.getEntry(index));
         }

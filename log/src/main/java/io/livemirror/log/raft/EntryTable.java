@@ -93,7 +93,7 @@ final class EntryTable {
     }
 
     void removeThrough(long index) {
-        int removedCount = findSlot(index) + 1;
+        int removedCount = index < firstIndex ? 0 : findSlot(index) + 1;
         startOffset = getEndOffset(index);
         resize(removedCount, Math.max(INITIAL_CAPACITY, count));
         count -= removedCount;

@@ -78,11 +78,6 @@ public final class GroupLog {
         return entries.getEndOffset(endIndex) - entries.getEndOffset(startIndex);
     }
 
-    /** Returns how much of the node's write-ahead log the first entry keeps from being reused. */
-    public long getRetainedWalBytes() {
-        return wal.countBytesSince(getFirstPosition());
-    }
-
     public List<Integer> getVoterIds() {
         return voterIds;
     }
@@ -94,6 +89,10 @@ public final class GroupLog {
 
     long getTerm() {
         return term;
+    }
+
+    long getEntryCount() {
+        return getLastIndex() - snapshot.index();
     }
 
     long getLastTerm() {
@@ -206,7 +205,7 @@ public final class GroupLog {
         if (index > snapshot.index() && index <= getLastIndex() && entries.getPosition(index) == record.writeId()) {
             entries.setPosition(index, position);
             durableIndex = Math.max(durableIndex, index);
-        } else if (index <= snapshot.index() && index == durableIndex + 1 && record.writeId() < 0) {
+        } else if (index <= snapshot.index() && index == durableIndex + 1) {
             // The other members committed this entry, and it was compacted, before the local write completed.
             durableIndex = index;
         }
@@ -223,15 +222,6 @@ public final class GroupLog {
     /** Returns the oldest position in the write-ahead log that this group needs. */
     long getFirstPosition() {
         return durableIndex > snapshot.index() ? entries.getPosition(snapshot.index() + 1) : wal.getEndPosition();
-    }
-
-    /** Writes all entries again, so that their old segments can be reused. */
-    void relocate(List<LogEntry> allEntries) {
-        long index = snapshot.index();
-        for (LogEntry entry : allEntries) {
-            index++;
-            wal.append(new WalRecord.Entry(groupId, index, entry, entries.getPosition(index)));
-        }
     }
 
     private long saveState(boolean discardsEntries) {

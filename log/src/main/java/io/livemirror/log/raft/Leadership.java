@@ -53,8 +53,7 @@ final class Leadership {
             fullCount += follower.hasFlag(MemberFlags.LOG_FULL) ? 1 : 0;
         }
         return fullCount > log.getVoterIds().size() - computeMajority()
-                || log.countBytes(group.getCommitIndex(), log.getLastIndex())
-                        >= node.getOptions().windowBytes();
+                || log.countBytes(group.getCommitIndex(), log.getLastIndex()) >= group.getWindowBytes();
     }
 
     /** Returns the highest index that all responsive followers have stored. */
@@ -222,8 +221,7 @@ final class Leadership {
         }
         while (follower.responsive
                 && follower.nextIndex <= log.getLastIndex()
-                && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1)
-                        < node.getOptions().windowBytes()) {
+                && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1) < group.getWindowBytes()) {
             List<LogEntry> entries = follower.reader.read(follower.nextIndex, log.getLastIndex());
             if (entries.isEmpty()) {
                 break;

@@ -7,17 +7,27 @@ import java.util.concurrent.TimeUnit;
  *
  * @param segmentBytes the size of a write-ahead log file
  * @param budgetBytes the size of the live write-ahead log above which leaders refuse new data
- * @param windowBytes the most that one group sends to a follower, or holds uncommitted, without an acknowledgement
- * @param cacheBytes the most that one group keeps in memory of bodies that are durable
+ * @param maxEntryCount the number of live entries, whose headers are on the heap, above which they do the same
+ * @param totalWindowBytes is divided among the groups; see {@link RaftGroup#getWindowBytes}
  * @param electionTimeoutNanos the shortest silence of a leader that starts an election
  */
 public record LogOptions(
-        int segmentBytes, long budgetBytes, int windowBytes, int cacheBytes, long electionTimeoutNanos) {
-    public static final LogOptions DEFAULT =
-            new LogOptions(32 << 20, 8L << 30, 2 << 20, 4 << 20, TimeUnit.MILLISECONDS.toNanos(600));
+        int segmentBytes, long budgetBytes, long maxEntryCount, long totalWindowBytes, long electionTimeoutNanos) {
+    private static final int HEAP_BYTES_PER_ENTRY = 150;
+
+    /** Uses at most a tenth of the heap for headers, and for bodies about as much, which only overload reaches. */
+    public static LogOptions createDefault() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return new LogOptions(
+                32 << 20,
+                8L << 30,
+                heapBytes / 10 / HEAP_BYTES_PER_ENTRY,
+                heapBytes / 24,
+                TimeUnit.MILLISECONDS.toNanos(600));
+    }
 
     public LogOptions withBudgetBytes(long newBudgetBytes) {
-        return new LogOptions(segmentBytes, newBudgetBytes, windowBytes, cacheBytes, electionTimeoutNanos);
+        return new LogOptions(segmentBytes, newBudgetBytes, maxEntryCount, totalWindowBytes, electionTimeoutNanos);
     }
 
     /** Returns the interval of heartbeats, which is also the period of all other timers. */

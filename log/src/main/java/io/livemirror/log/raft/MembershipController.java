@@ -10,6 +10,9 @@ final class MembershipController {
     /** A follower is current for this many heartbeat intervals before it takes over from a healthy leader. */
     private static final int STABLE_TICK_COUNT = 10;
 
+    /** Less than that for not serving, because only a serving leader writes the checkpoint that frees the log. */
+    private static final int LOG_FULL_PENALTY = 50;
+
     private static final int NOT_SERVING_PENALTY = 100;
     private static final int LEAVING_PENALTY = 1_000;
     private static final int AVOIDS_LEADERSHIP_PENALTY = 10_000;
@@ -115,6 +118,7 @@ final class MembershipController {
         TargetMembership target = group.getTarget();
         int rank = target.servingIds().indexOf(nodeId);
         return (rank >= 0 && MemberFlags.contains(flags, MemberFlags.SERVING) ? rank : NOT_SERVING_PENALTY)
+                + (MemberFlags.contains(flags, MemberFlags.LOG_FULL) ? LOG_FULL_PENALTY : 0)
                 + (target.memberIds().contains(nodeId) ? 0 : LEAVING_PENALTY)
                 + (MemberFlags.contains(flags, MemberFlags.AVOIDS_LEADERSHIP) ? AVOIDS_LEADERSHIP_PENALTY : 0);
     }

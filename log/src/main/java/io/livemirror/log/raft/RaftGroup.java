@@ -21,7 +21,6 @@ public final class RaftGroup {
     private final ReplicatedLog node;
     private final GroupLog log;
     private final Elections elections;
-    private final EntryReader relocationReader;
     private final List<Runnable> deferredSends = new ArrayList<>();
     private TargetMembership target;
     private Runnable listener = () -> {};
@@ -34,7 +33,6 @@ public final class RaftGroup {
     private boolean caughtUp;
     private long consumedIndex;
     private int applicationFlags;
-    private boolean relocationDue;
     private boolean changed;
     private boolean dropped;
 
@@ -47,7 +45,6 @@ public final class RaftGroup {
         log = new GroupLog(groupId, node.getWal(), target.initialVoterIds());
         commitIndex = log.getSnapshot().index();
         elections = new Elections(this, node, log);
-        relocationReader = new EntryReader(this, node.getWal(), Integer.MAX_VALUE);
         elections.scheduleCampaign();
     }
 
@@ -155,7 +152,17 @@ public final class RaftGroup {
     }
 
     public EntryReader createReader() {
-        return new EntryReader(this, node.getWal(), node.getOptions().windowBytes() / 4);
+        return new EntryReader(this, node.getWal());
+    }
+
+    /** Returns the most that this group may have uncommitted, in flight to one consumer, or cached once durable. */
+    public int getWindowBytes() {
+        return node.getWindowBytes();
+    }
+
+    /** Returns the fraction of the node's log budget, on disk or on the heap, that this group's oldest entry holds. */
+    public double computeRetention() {
+        return node.computeRetention(log);
     }
 
     /** Returns the highest index that no responsive follower of this member needs any more. */
@@ -272,16 +279,7 @@ public final class RaftGroup {
                 following.acknowledge();
             }
         }
-        log.evictBodies(
-                Math.min(consumedIndex, computeReplicatedIndex()),
-                node.getOptions().cacheBytes());
-        if (relocationDue) {
-            relocateEntries();
-        }
-    }
-
-    void requestRelocation() {
-        relocationDue = true;
+        log.evictBodies(Math.min(consumedIndex, computeReplicatedIndex()), getWindowBytes());
     }
 
     void markDropped() {
@@ -393,19 +391,5 @@ public final class RaftGroup {
         elections.discardBallot();
         // The application must see the empty log before later messages of this cycle refill it.
         listener.run();
-    }
-
-    private void relocateEntries() {
-        long firstIndex = log.getSnapshot().index() + 1;
-        if (firstIndex <= log.getLastIndex() && log.getDurableIndex() == log.getLastIndex()) {
-            List<LogEntry> entries = relocationReader.read(firstIndex, log.getLastIndex());
-            if (entries.isEmpty()) {
-                return;
-            }
-            if (firstIndex + entries.size() > log.getLastIndex()) {
-                log.relocate(entries);
-            }
-        }
-        relocationDue = false;
     }
 }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * All Raft groups of one node, as a single-threaded state machine. Its driver runs the tasks of the environment's log
@@ -24,8 +23,7 @@ import org.agrona.collections.Long2LongHashMap;
 public final class ReplicatedLog implements Closeable {
     private static final int MAX_UNSYNCED_BYTES = 64 << 20;
 
-    /** An idle group's entries are relocated when they hold this many segments, if they are small. */
-    private static final int RELOCATION_SEGMENT_COUNT = 4;
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
 
     private final WalEnvironment environment;
     private final LogOptions options;
@@ -33,11 +31,11 @@ public final class ReplicatedLog implements Closeable {
     private final WriteAheadLog wal;
     private final Outbox outbox;
     private final Int2ObjectHashMap<RaftGroup> groups = new Int2ObjectHashMap<>();
-    private final Long2LongHashMap tickLastIndexes = new Long2LongHashMap(-1);
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
     private long nextTickNanos;
     private long nextDeadlineNanos;
+    private long entryCount;
     private boolean stopping;
     private boolean diskStalled;
 
@@ -83,7 +81,6 @@ public final class ReplicatedLog implements Closeable {
         if (group != null) {
             group.markDropped();
         }
-        tickLastIndexes.remove(groupId);
         wal.takeRecoveredGroup(groupId);
         wal.append(new WalRecord.Drop(groupId));
     }
@@ -158,6 +155,18 @@ public final class ReplicatedLog implements Closeable {
         return (isFull() ? MemberFlags.LOG_FULL : 0) | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0);
     }
 
+    int getWindowBytes() {
+        return (int) Math.min(MAX_WINDOW_BYTES, options.totalWindowBytes() / Math.max(1, groups.size()));
+    }
+
+    double computeRetention(GroupLog log) {
+        // A group is responsible for the node's entries only if it has at least an equal share of them.
+        long sharedEntryCount = Math.min(entryCount, log.getEntryCount() * groups.size());
+        return Math.max(
+                (double) wal.countBytesSince(log.getFirstPosition()) / options.budgetBytes(),
+                (double) sharedEntryCount / options.maxEntryCount());
+    }
+
     boolean isStopping() {
         return stopping;
     }
@@ -183,23 +192,18 @@ public final class ReplicatedLog implements Closeable {
     }
 
     private boolean isFull() {
-        return wal.getLiveBytes() > options.budgetBytes();
+        return wal.getLiveBytes() > options.budgetBytes() || entryCount > options.maxEntryCount();
     }
 
     private void tick() {
         diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
+        entryCount = 0;
         long firstPosition = wal.getEndPosition();
         for (RaftGroup group : groups.values()) {
             group.tick();
             GroupLog log = group.getLog();
             firstPosition = Math.min(firstPosition, log.getFirstPosition());
-            boolean idle = tickLastIndexes.put(group.getGroupId(), log.getLastIndex()) == log.getLastIndex();
-            if (idle
-                    && !diskStalled
-                    && log.getRetainedWalBytes() >= (long) RELOCATION_SEGMENT_COUNT * options.segmentBytes()
-                    && log.countBytes(0, log.getLastIndex()) <= options.segmentBytes() / 256) {
-                group.requestRelocation();
-            }
+            entryCount += log.getEntryCount();
         }
         wal.release(firstPosition);
     }

@@ -32,14 +32,9 @@ public final class RecoveredGroup {
     void applyEntry(long index, StoredEntry stored) {
         long offset = index - firstIndex;
         if (offset < 0 || offset > entries.size()) {
-            // The earlier entries were in released segments, or this is the start of a relocated log.
+            // The earlier entries were in released segments.
             entries.clear();
             firstIndex = index;
-        } else if (offset < entries.size()
-                && entries.get((int) offset).entry().term() == stored.entry().term()) {
-            // A relocation that a crash interrupts must not remove the later entries.
-            entries.set((int) offset, stored);
-            return;
         } else {
             entries.subList((int) offset, entries.size()).clear();
         }

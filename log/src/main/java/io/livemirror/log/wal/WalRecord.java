@@ -3,7 +3,7 @@ package io.livemirror.log.wal;
 /** A change to one group's durable state. Records become durable in the order in which they were appended. */
 public sealed interface WalRecord {
     /**
-     * Stores an entry. If the group has another term at {@code index}, it removes that entry and all later ones.
+     * Stores an entry, which replaces the group's entries from {@code index} on.
      *
      * @param writeId is returned to {@link WriteAheadLog.Listener#onEntryDurable}
      */

@@ -80,14 +80,6 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
     }
 
     @Test
-    void interruptedRelocationKeepsTheSuffix() throws IOException {
-        writeEntries(1, 5, 1);
-        writeEntries(1, 2, 1);
-
-        assertThat(recover().getEntriesFrom(1)).hasSize(5);
-    }
-
-    @Test
     void reusedSegmentDoesNotReturnItsOldRecords() throws IOException {
         long firstIndex = 1;
         for (long index = 1; index <= 200; index++) {

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -96,8 +97,9 @@ public final class SourceEntryCodec {
         };
     }
 
-    public static byte[] encodeSnapshot(SourceState state, String checkpointName) {
-        byte[] name = checkpointName.getBytes(StandardCharsets.UTF_8);
+    public static byte[] encodeSnapshot(SourceSnapshot snapshot) {
+        SourceState state = snapshot.state();
+        byte[] name = Objects.requireNonNullElse(snapshot.checkpointName(), "").getBytes(StandardCharsets.UTF_8);
         int intCount = 2 + 2 * state.tableVersions().size();
         ByteBuffer target = ByteBuffer.allocate(
                 3 + SourceProgress.ENCODED_BYTES + Long.BYTES + intCount * Integer.BYTES + name.length);
@@ -120,7 +122,8 @@ public final class SourceEntryCodec {
                 Fields.getBoolean(source),
                 source.getLong(),
                 getVersions(source));
-        return new SourceSnapshot(state, getText(source));
+        String name = getText(source);
+        return new SourceSnapshot(state, name.isEmpty() ? null : name);
     }
 
     /** Returns the body of a {@link SourceEntry.Tables}. */

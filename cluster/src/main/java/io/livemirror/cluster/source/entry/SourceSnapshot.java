@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What replaces the truncated prefix of a source's log.
  *
- * @param checkpointName the checkpoint that holds the rows, or null if nothing has been truncated
+ * @param checkpointName the checkpoint that holds the rows, or null if the prefix changes no data
  */
 public record SourceSnapshot(SourceState state, @Nullable String checkpointName) {
     /** Returns the state at {@code index}, which is at or after the log's snapshot. */

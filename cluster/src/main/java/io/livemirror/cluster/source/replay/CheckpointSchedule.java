@@ -1,25 +1,25 @@
 package io.livemirror.cluster.source.replay;
 
-import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.raft.RaftGroup;
 import java.util.concurrent.TimeUnit;
 
 /** Decides when the uploader of one source starts a checkpoint. */
 final class CheckpointSchedule {
-    /** A source with only heartbeats writes a checkpoint after this many intervals. */
-    private static final int IDLE_INTERVAL_COUNT = 6;
+    /** Above this retention, a source writes a checkpoint before the interval has passed. */
+    private static final double EARLY_CHECKPOINT_RETENTION = 0.3;
 
     private final ReplayEnvironment environment;
     private final CommittedLog committed;
-    private final GroupLog log;
+    private final RaftGroup group;
     private final long intervalMicros;
     private long checkpointCount;
     private long previousMicros;
     private long earliestMicros;
 
-    CheckpointSchedule(ReplayEnvironment environment, CommittedLog committed, GroupLog log) {
+    CheckpointSchedule(ReplayEnvironment environment, CommittedLog committed, RaftGroup group) {
         this.environment = environment;
         this.committed = committed;
-        this.log = log;
+        this.group = group;
         intervalMicros = TimeUnit.MICROSECONDS.convert(environment.checkpointInterval());
         checkpointCount = committed.getCheckpointCount();
         // A random phase keeps the checkpoints of a node's sources apart.
@@ -35,9 +35,8 @@ final class CheckpointSchedule {
         }
         long ageMicros = nowMicros - previousMicros;
         return nowMicros >= earliestMicros
-                && committed.hasProgressAfterCheckpoint()
-                && (ageMicros >= intervalMicros * (committed.hasChangesAfterCheckpoint() ? 1 : IDLE_INTERVAL_COUNT)
-                        || log.getRetainedWalBytes() > environment.retainedLogBytes());
+                && committed.hasChangesAfterCheckpoint()
+                && (ageMicros >= intervalMicros || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
     }
 
     void postpone() {

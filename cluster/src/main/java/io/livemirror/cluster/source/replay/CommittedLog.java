@@ -13,6 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the committed entries of one source on any member, and truncates the log behind its checkpoints. */
 public final class CommittedLog {
+    /** Above this retention, entries are truncated even if a follower or the replay needs them. */
+    private static final double FORCED_TRUNCATION_RETENTION = 0.5;
+
+    /** Heartbeats are truncated at this retention, or when there are {@link #MAX_HEARTBEAT_COUNT} of them. */
+    private static final double HEARTBEAT_TRUNCATION_RETENTION = 1.0 / 16;
+
+    private static final int MAX_HEARTBEAT_COUNT = 2_048;
+
     private final RaftGroup group;
     private final GroupLog log;
     private final Deque<SourceEntry.Checkpoint> checkpoints = new ArrayDeque<>();
@@ -20,8 +28,9 @@ public final class CommittedLog {
     private long index;
     private long boundaryIndex;
     private long checkpointCount;
+
+    /** The last entry that changed rows, tables or files. */
     private long changeIndex;
-    private long progressIndex;
 
     public CommittedLog(RaftGroup group) {
         this.group = group;
@@ -35,6 +44,7 @@ public final class CommittedLog {
             state = SourceEntryCodec.decodeSnapshot(snapshot.data()).state();
             index = snapshot.index();
             boundaryIndex = index;
+            changeIndex = index;
             checkpoints.clear();
         }
         while (index < group.getCommitIndex()) {
@@ -53,19 +63,29 @@ public final class CommittedLog {
     }
 
     /**
-     * Truncates the log behind the newest checkpoint that is at or before {@code neededIndex}. If the log holds more
-     * than {@code maximumRetainedBytes}, it truncates regardless, and whoever needed the entries restores a checkpoint.
+     * Truncates the log behind the newest checkpoint that is at or before {@code neededIndex}. If the log holds too much,
+     * it truncates regardless, and whoever needed the entries restores a checkpoint.
      */
-    public void truncate(long neededIndex, long maximumRetainedBytes) {
+    public void truncate(long neededIndex) {
+        if (checkpoints.isEmpty() && hasChangesAfterCheckpoint()) {
+            return;
+        }
+        double retention = group.computeRetention();
+        long limitIndex = retention > FORCED_TRUNCATION_RETENTION ? index : Math.min(index, neededIndex);
         SourceEntry.Checkpoint chosen = null;
-        while (!checkpoints.isEmpty()
-                && (checkpoints.getFirst().cutIndex() <= neededIndex
-                        || log.getRetainedWalBytes() > maximumRetainedBytes)) {
+        while (!checkpoints.isEmpty() && checkpoints.getFirst().cutIndex() <= limitIndex) {
             chosen = checkpoints.removeFirst();
         }
         if (chosen != null) {
-            SourceState cutState = SourceSnapshot.computeState(log, chosen.cutIndex());
-            group.compact(chosen.cutIndex(), SourceEntryCodec.encodeSnapshot(cutState, chosen.name()));
+            compact(chosen.cutIndex(), chosen.name());
+            return;
+        }
+        // A checkpoint stays valid across entries that change no data, so an idle source needs no new one.
+        long heartbeatCount = limitIndex - log.getSnapshot().index();
+        if (checkpoints.isEmpty()
+                && heartbeatCount > 0
+                && (heartbeatCount >= MAX_HEARTBEAT_COUNT || retention >= HEARTBEAT_TRUNCATION_RETENTION)) {
+            compact(limitIndex, findCheckpointName());
         }
     }
 
@@ -75,13 +95,18 @@ public final class CommittedLog {
     }
 
     /** Returns the newest committed checkpoint, or null if there is none. */
-    SourceEntry.@Nullable Checkpoint findCheckpoint() {
-        if (!checkpoints.isEmpty()) {
-            return checkpoints.getLast();
-        }
-        Snapshot snapshot = log.getSnapshot();
-        String name = SourceEntryCodec.decodeSnapshot(snapshot.data()).checkpointName();
-        return name == null ? null : new SourceEntry.Checkpoint(snapshot.index(), name);
+    @Nullable
+    String findCheckpointName() {
+        return checkpoints.isEmpty()
+                ? SourceEntryCodec.decodeSnapshot(log.getSnapshot().data()).checkpointName()
+                : checkpoints.getLast().name();
+    }
+
+    /** Returns the entry after which replay continues from the newest checkpoint. */
+    long getCheckpointCutIndex() {
+        return checkpoints.isEmpty()
+                ? log.getSnapshot().index()
+                : checkpoints.getLast().cutIndex();
     }
 
     /** Returns a number that increases with each committed checkpoint. */
@@ -94,15 +119,9 @@ public final class CommittedLog {
         return changeIndex > getCheckpointCutIndex();
     }
 
-    /** Returns whether anything that a checkpoint records, even a heartbeat, follows the newest one. */
-    boolean hasProgressAfterCheckpoint() {
-        return Math.max(changeIndex, progressIndex) > getCheckpointCutIndex();
-    }
-
-    private long getCheckpointCutIndex() {
-        return checkpoints.isEmpty()
-                ? log.getSnapshot().index()
-                : checkpoints.getLast().cutIndex();
+    private void compact(long cutIndex, @Nullable String checkpointName) {
+        SourceState cutState = SourceSnapshot.computeState(log, cutIndex);
+        group.compact(cutIndex, SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cutState, checkpointName)));
     }
 
     private void apply(SourceEntry entry) {
@@ -110,13 +129,13 @@ public final class CommittedLog {
         switch (entry) {
             case SourceEntry.Checkpoint checkpoint -> {
                 checkpointCount++;
-                if (checkpoint.cutIndex() > log.getSnapshot().index()) {
-                    checkpoints.add(checkpoint);
-                }
+                // The log may already be truncated beyond the cut, across entries that change no data.
+                long cutIndex =
+                        Math.max(checkpoint.cutIndex(), log.getSnapshot().index());
+                checkpoints.add(new SourceEntry.Checkpoint(cutIndex, checkpoint.name()));
             }
-            case SourceEntry.Changes changes when changes.startIndex() == changes.endIndex() -> progressIndex = index;
-            case SourceEntry.Abandon _ -> progressIndex = index;
-            case SourceEntry.AssignUploader _ -> {}
+            case SourceEntry.Changes changes when changes.startIndex() == changes.endIndex() -> {}
+            case SourceEntry.Abandon _, SourceEntry.AssignUploader _ -> {}
             default -> changeIndex = index;
         }
     }

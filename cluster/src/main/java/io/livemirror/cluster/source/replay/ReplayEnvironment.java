@@ -13,7 +13,6 @@ import java.util.random.RandomGenerator;
  * @param replayExecutors creates the serial executor of one store's single-writer work, which never blocks
  * @param restoreExecutor runs blocking object store calls
  * @param checkpointInterval how often a source with changes writes a checkpoint
- * @param retainedLogBytes how much write-ahead log a source may hold before it writes a checkpoint early
  */
 public record ReplayEnvironment(
         StorageEngine storage,
@@ -22,5 +21,4 @@ public record ReplayEnvironment(
         Executor logExecutor,
         Supplier<Executor> replayExecutors,
         Executor restoreExecutor,
-        Duration checkpointInterval,
-        long retainedLogBytes) {}
+        Duration checkpointInterval) {}

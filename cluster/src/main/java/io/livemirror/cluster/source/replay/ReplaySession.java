@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplaySession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
-    private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
     private static final long TICK_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
 
     private final RaftGroup group;
@@ -38,7 +37,7 @@ public final class ReplaySession {
     private final EntryReader reader;
     private final CheckpointSchedule schedule;
     private final Queue<Upload> uploads = new ArrayDeque<>();
-    private final SourceEntry.@Nullable Checkpoint restoredCheckpoint;
+    private final @Nullable String restoredName;
     private final long catchUpIndex;
     private @Nullable SourceStore store;
     private @Nullable Exception failure;
@@ -65,15 +64,15 @@ public final class ReplaySession {
         log = group.getLog();
         clock = environment.clock();
         reader = group.createReader();
-        schedule = new CheckpointSchedule(environment, committed, log);
-        restoredCheckpoint = committed.findCheckpoint();
+        schedule = new CheckpointSchedule(environment, committed, group);
+        restoredName = committed.findCheckpointName();
         catchUpIndex = committed.getBoundaryIndex();
-        fedIndex = restoredCheckpoint == null ? 0 : restoredCheckpoint.cutIndex();
+        fedIndex = committed.getCheckpointCutIndex();
         fedState = SourceSnapshot.computeState(log, fedIndex);
         appliedIndex = fedIndex;
         appliedState = fedState;
         replayer = new Replayer(group.getGroupId(), environment, fedIndex, new Events());
-        replayer.restore(restoredCheckpoint == null ? null : restoredCheckpoint.name());
+        replayer.restore(restoredName);
     }
 
     /**
@@ -158,7 +157,7 @@ public final class ReplaySession {
 
     private void feedEntries() {
         while (fedIndex < committed.getBoundaryIndex()
-                && log.countBytes(appliedIndex, fedIndex) < MAX_IN_FLIGHT_BYTES) {
+                && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
             List<LogEntry> entries = reader.read(fedIndex + 1, committed.getBoundaryIndex());
             if (entries.isEmpty()) {
                 return;
@@ -187,8 +186,7 @@ public final class ReplaySession {
             return fedIndex < abandonedIndex;
         }
         return entry instanceof SourceEntry.Checkpoint checkpoint
-                && restoredCheckpoint != null
-                && checkpoint.cutIndex() <= restoredCheckpoint.cutIndex();
+                && checkpoint.name().equals(restoredName);
     }
 
     /** Returns the entry that abandons the transaction that starts at {@code fedIndex}, or 0 if it commits. */

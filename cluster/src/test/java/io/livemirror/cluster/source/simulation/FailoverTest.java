@@ -36,10 +36,15 @@ class FailoverTest {
 
     @Test
     void killedLeaderIsReplacedWithoutWaitingForATimeout() {
-        leader.kill();
+        for (int killCount = 0; killCount < 20; killCount++) {
+            leader.kill();
 
-        assertThat(measureMaximumLagMillis()).isLessThan(300);
-        assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
+            assertThat(measureMaximumLagMillis()).isLessThan(300);
+            assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
+            leader.start();
+            cluster.waitUntil("the preferred leader returns", cluster::isSettled);
+            scheduler.runFor(Scheduler.SECOND / 2);
+        }
     }
 
     @Test
@@ -76,22 +81,55 @@ class FailoverTest {
     }
 
     @Test
+    void followersAcknowledgeOnlyWhatIsDurable() {
+        servingFollower.maximumWriteNanos = 1_000 * Scheduler.SECOND;
+        logFollower.maximumWriteNanos = 1_000 * Scheduler.SECOND;
+
+        assertThat(sender.isSaving()).isFalse();
+    }
+
+    @Test
+    void checkpointOfAnEarlierTermIsNotCommitted() {
+        for (int electionCount = 0; electionCount < 4; electionCount++) {
+            cluster.waitUntil("the preferred leader returns", cluster::isSettled);
+            // Delays the replay thread's report of the next checkpoint until after an election.
+            cluster.objectStore.putListener = key -> {
+                if (key.endsWith(".checkpoint")) {
+                    leader.maximumReplayNanos = 6 * Scheduler.SECOND;
+                    cluster.objectStore.putListener = _ -> {};
+                }
+            };
+            cluster.waitUntil("a checkpoint is written", () -> leader.maximumReplayNanos > Scheduler.SECOND);
+            cluster.network.partition(2, 3);
+            cluster.network.block(2, 1);
+            cluster.network.block(3, 1);
+            scheduler.runFor(Scheduler.SECOND);
+            cluster.network.heal();
+            leader.maximumReplayNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+            scheduler.runFor(6 * Scheduler.SECOND);
+        }
+    }
+
+    @Test
     void leaderThatHearsNobodyResigns() {
         cluster.network.block(2, 1);
         cluster.network.block(3, 1);
         scheduler.runFor(4 * Scheduler.SECOND);
 
         assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
-        assertThat(isSaving()).isTrue();
+        assertThat(sender.isSaving()).isTrue();
     }
 
     @Test
     void followerThatCannotHearTheLeaderDoesNotDeposeIt() {
         long term = leader.findGroup(sender.sourceId).getTerm();
+        sender.generates = false;
+        sender.sendsHeartbeats = false;
+        scheduler.runFor(20 * Scheduler.SECOND);
         cluster.network.block(1, 3);
         scheduler.runFor(3 * Scheduler.SECOND);
         cluster.network.heal();
-        cluster.checkConvergence();
+        scheduler.runFor(Scheduler.SECOND);
 
         assertThat(leader.findGroup(sender.sourceId).getTerm()).isEqualTo(term);
     }
@@ -101,7 +139,7 @@ class FailoverTest {
         logFollower.kill();
         servingFollower.kill();
         servingFollower.start();
-        assertThat(isSaving()).isFalse();
+        assertThat(sender.isSaving()).isFalse();
         assertThat(servingFollower.process.sourceNode.findStore(sender.sourceId))
                 .isNull();
 
@@ -113,7 +151,7 @@ class FailoverTest {
     void oldDiskAndAStaleMemberCannotElectALeader() {
         SimulatedDisk backup = servingFollower.disk.copy();
         cluster.network.partition(1, 3);
-        assertThat(isSaving()).isTrue();
+        assertThat(sender.isSaving()).isTrue();
         leader.process.pause();
         servingFollower.kill();
         servingFollower.disk = backup;
@@ -145,7 +183,7 @@ class FailoverTest {
         servingFollower.wipeDisk();
         logFollower.wipeDisk();
         cluster.nodes.forEach(SimulatedNode::start);
-        assertThat(isSaving()).isFalse();
+        assertThat(sender.isSaving()).isFalse();
 
         assertThat(forceLeadership(logFollower)).isFalse();
         assertThat(forceLeadership(leader)).isTrue();
@@ -170,7 +208,7 @@ class FailoverTest {
         assertThat(forceLeadership(servingFollower)).isTrue();
         cluster.objectStore.failureProbability = 0;
         sender.generates = true;
-        assertThat(isSaving()).isTrue();
+        assertThat(sender.isSaving()).isTrue();
         leader.process.resume();
         logFollower.process.resume();
         cluster.checkConvergence();
@@ -188,11 +226,6 @@ class FailoverTest {
         CompletableFuture<Boolean> result = node.findGroup(sender.sourceId).forceLeadership();
         cluster.waitUntil("the forced election ends", result::isDone);
         return result.join();
-    }
-
-    private boolean isSaving() {
-        long generatedSequence = sender.history.getLastSequence();
-        return scheduler.runUntil(() -> sender.savedSequence > generatedSequence + 20, 3 * Scheduler.SECOND);
     }
 
     private long measureMaximumLagMillis() {

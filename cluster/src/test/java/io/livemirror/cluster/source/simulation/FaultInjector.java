@@ -42,6 +42,7 @@ final class FaultInjector {
                 this::jumpClocks,
                 this::failObjectStore,
                 this::moveSource,
+                this::idleSource,
                 _ -> cluster.addColumn());
         // Each seed uses a subset, so that some runs repeat a few kinds of fault many times.
         while (faults.size() < 2) {
@@ -151,7 +152,9 @@ final class FaultInjector {
     private void failWrite(SimulatedNode node) {
         if (node.process != null) {
             node.expectsFatalError = true;
-            node.disk.failNextWrite();
+            scheduler
+                    .drawElement(List.<Runnable>of(node.disk::failNextWrite, node.disk::failNextSync))
+                    .run();
             scheduleRepair(node::start);
         }
     }
@@ -188,6 +191,12 @@ final class FaultInjector {
     private void failObjectStore(SimulatedNode unused) {
         cluster.objectStore.failureProbability = scheduler.drawChance(0.5) ? 1 : 0.2;
         scheduleRepair(() -> cluster.objectStore.failureProbability = 0);
+    }
+
+    private void idleSource(SimulatedNode unused) {
+        SimulatedSender sender = scheduler.drawElement(cluster.senders);
+        sender.generates = false;
+        scheduleRepair(() -> sender.generates = true);
     }
 
     private void moveSource(SimulatedNode unused) {

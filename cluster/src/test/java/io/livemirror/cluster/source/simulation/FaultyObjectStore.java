@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** An object store in memory that can fail, after a write has or has not taken effect. */
 final class FaultyObjectStore implements ObjectStore {
     final MemoryObjectStore reliableStore = new MemoryObjectStore();
     double failureProbability;
+    Consumer<String> putListener = _ -> {};
 
     private final Scheduler scheduler;
 
@@ -22,6 +24,7 @@ final class FaultyObjectStore implements ObjectStore {
     public void put(String key, MemorySegment content) throws IOException {
         failRandomly();
         reliableStore.put(key, content);
+        putListener.accept(key);
         failRandomly();
     }
 

@@ -8,6 +8,10 @@ enum Invariant {
     SINGLE_LEADER_PER_TERM,
     /** All members commit the same entry at an index. */
     COMMITTED_ENTRIES_AGREE,
+    /** A restarted member counts in quorums only once it has every entry that was committed before the restart. */
+    CONFIRMED_MEMBER_HAS_CAUGHT_UP,
+    /** A checkpoint is committed only while the store that wrote it is the latest uploader. */
+    CHECKPOINT_HAS_LATEST_UPLOAD_TERM,
     /** An acknowledged sequence is never lost, and a replica that has restarted answers only once it has it. */
     SAVED_DATA_SURVIVES,
     /** A saved watermark never passes a transaction that is not saved. */

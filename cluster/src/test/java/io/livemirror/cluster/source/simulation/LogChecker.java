@@ -1,5 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import java.util.Arrays;
@@ -19,6 +21,9 @@ final class LogChecker {
         final Map<Long, RaftGroup> leaders = new HashMap<>();
         final Map<Long, Long> committedHashes = new HashMap<>();
         final Map<RaftGroup, Long> checkedIndexes = new HashMap<>();
+        final Map<RaftGroup, Long> commitIndexesAtStart = new HashMap<>();
+        long commitIndex;
+        long uploadTerm;
     }
 
     LogChecker(Scheduler scheduler) {
@@ -65,6 +70,11 @@ final class LogChecker {
                     () -> "nodeId=%d groupId=%d term=%d".formatted(nodeId, group.getGroupId(), group.getTerm()));
         }
         GroupLog log = group.getLog();
+        long requiredIndex =
+                record.commitIndexesAtStart.computeIfAbsent(group, _ -> group.isConfirmed() ? 0 : record.commitIndex);
+        Invariant.CONFIRMED_MEMBER_HAS_CAUGHT_UP.check(
+                !group.isConfirmed() || log.getLastIndex() >= requiredIndex,
+                () -> "nodeId=%d %s".formatted(nodeId, group));
         Long checkedIndex = record.checkedIndexes.put(group, group.getCommitIndex());
         long startIndex = Math.max(
                 checkedIndex == null ? 0 : checkedIndex, log.getSnapshot().index());
@@ -74,6 +84,19 @@ final class LogChecker {
             Invariant.COMMITTED_ENTRIES_AGREE.check(
                     record.committedHashes.computeIfAbsent(index, _ -> hash) == hash,
                     () -> "nodeId=%d groupId=%d index=%d".formatted(nodeId, group.getGroupId(), entryIndex));
+            if (index > record.commitIndex) {
+                record.commitIndex = index;
+                checkUploadTerm(SourceEntryCodec.findEntry(log, index), record);
+            }
+        }
+    }
+
+    private static void checkUploadTerm(SourceEntry entry, GroupRecord record) {
+        if (entry instanceof SourceEntry.AssignUploader) {
+            record.uploadTerm = record.commitIndex;
+        } else if (entry instanceof SourceEntry.Checkpoint checkpoint) {
+            Invariant.CHECKPOINT_HAS_LATEST_UPLOAD_TERM.check(
+                    checkpoint.cutIndex() >= record.uploadTerm, () -> checkpoint + " uploadTerm=" + record.uploadTerm);
         }
     }
 }

@@ -29,6 +29,24 @@ class LogRetentionTest {
     }
 
     @Test
+    void heartbeatsAreTruncatedWithoutTheObjectStore() {
+        cluster.sendIntervalNanos = 10 * Scheduler.MILLISECOND;
+        SimulatedSender sender = cluster.addSender();
+        assertThat(sender.isSaving()).isTrue();
+        sender.generates = false;
+        cluster.scheduler.runFor(10 * Scheduler.SECOND);
+        cluster.objectStore.failureProbability = 1;
+        cluster.scheduler.runFor(30 * Scheduler.SECOND);
+        assertThat(cluster.scheduler.getWallMicros() - sender.savedWatermarkMicros)
+                .isLessThan(200_000);
+
+        cluster.objectStore.failureProbability = 0;
+        cluster.nodes.forEach(SimulatedNode::cutPower);
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.checkConvergence();
+    }
+
+    @Test
     void objectStoreOutageCausesBackpressureAtTheBudgetAndNoLoss() {
         cluster.sendIntervalNanos = 10 * Scheduler.MILLISECOND;
         SimulatedSender sender = cluster.addSender();
@@ -43,6 +61,24 @@ class LogRetentionTest {
 
         cluster.objectStore.failureProbability = 0;
         cluster.checkConvergence();
+    }
+
+    @Test
+    void recoveredRecordsAreSyncedBeforeTheyCount() {
+        try (SimulatedCluster single = new SimulatedCluster(1, 1)) {
+            SimulatedSender sender = single.addSender();
+            SimulatedNode node = single.getNode(1);
+            assertThat(sender.isSaving()).isTrue();
+            node.expectsFatalError = true;
+            node.disk.failNextSync();
+            single.waitUntil("the node stops", () -> node.process == null);
+            node.start();
+            single.scheduler.runFor(100 * Scheduler.MILLISECOND);
+
+            node.cutPower();
+            node.start();
+            single.checkConvergence();
+        }
     }
 
     @Test

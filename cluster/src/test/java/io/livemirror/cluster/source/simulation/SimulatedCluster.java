@@ -58,7 +58,11 @@ final class SimulatedCluster implements AutoCloseable {
         options = new SourceHostOptions(
                 Path.of("log"),
                 new LogOptions(
-                        SEGMENT_BYTES, 48L * SEGMENT_BYTES, 4096, 1024, LogOptions.DEFAULT.electionTimeoutNanos()),
+                        SEGMENT_BYTES,
+                        48L * SEGMENT_BYTES,
+                        4_000,
+                        6_000,
+                        LogOptions.createDefault().electionTimeoutNanos()),
                 1,
                 Duration.ofMillis(500 + scheduler.random.nextInt(2_000)),
                 Duration.ofMillis(500),

@@ -21,6 +21,7 @@ final class SimulatedDisk implements Disk {
     private final SortedMap<Path, Content> files = new TreeMap<>();
     private final SortedMap<Path, Content> durableFiles = new TreeMap<>();
     private boolean failsNextWrite;
+    private boolean failsNextSync;
 
     private static final class Content {
         byte[] bytes = new byte[0];
@@ -50,7 +51,13 @@ final class SimulatedDisk implements Disk {
         failsNextWrite = true;
     }
 
+    /** Reports an error for the next synchronous write, and leaves its data readable but not durable. */
+    void failNextSync() {
+        failsNextSync = true;
+    }
+
     void cancelWriteFailure() {
+        failsNextSync = false;
         failsNextWrite = false;
     }
 
@@ -163,7 +170,9 @@ final class SimulatedDisk implements Disk {
 
         @Override
         public void write(long position, ByteBuffer source) throws IOException {
-            if (!synchronous && content.syncedBytes == null) {
+            if (synchronous && !failsNextSync) {
+                sync();
+            } else if (content.syncedBytes == null) {
                 content.syncedBytes = content.bytes.clone();
             }
             int endOffset = (int) position + source.remaining();
@@ -172,6 +181,9 @@ final class SimulatedDisk implements Disk {
             }
             if (!synchronous || !failsNextWrite) {
                 source.get(content.bytes, (int) position, source.remaining());
+                if (synchronous && failsNextSync) {
+                    throw new IOException("Input/output error");
+                }
                 return;
             }
             failsNextWrite = false;

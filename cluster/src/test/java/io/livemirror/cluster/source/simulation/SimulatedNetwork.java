@@ -44,8 +44,9 @@ final class SimulatedNetwork {
         endpoints.remove(nodeId);
         for (Endpoint peer : endpoints.values()) {
             if (closesConnections && !blockedLinks.contains(new Link(nodeId, peer.nodeId))) {
+                long lastMessageNanos = lastDeliveryNanos.getOrDefault(new Link(nodeId, peer.nodeId), 0L);
                 scheduler.schedule(
-                        drawDelayNanos(),
+                        Math.max(drawDelayNanos(), lastMessageNanos - scheduler.getNowNanos()),
                         () -> peer.executor.execute(
                                 () -> peer.receivers.values().forEach(receiver -> receiver.onDisconnected(nodeId))));
             }

@@ -46,6 +46,12 @@ final class SimulatedSender {
         }
     }
 
+    /** Runs the cluster for up to 3 s, and returns whether it saves new transactions. */
+    boolean isSaving() {
+        long generatedSequence = history.getLastSequence();
+        return scheduler.runUntil(() -> savedSequence > generatedSequence + 20, 3 * Scheduler.SECOND);
+    }
+
     private void generate() {
         if (connection.process != null && connection.process.isResponsive()) {
             // The ingest listener sends keep-alive messages.

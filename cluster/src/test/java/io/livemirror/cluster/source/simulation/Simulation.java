@@ -3,7 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import java.util.List;
 
 /** One random run: a phase with faults, then a phase in which the cluster must converge. */
-final class Simulation {
+public final class Simulation {
     private static final List<Integer> NODE_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5);
 
     private Simulation() {}
@@ -18,6 +18,23 @@ final class Simulation {
                     leadershipCount + other.leadershipCount,
                     restoreCount + other.restoreCount);
         }
+    }
+
+    /** Runs the seeds from {@code arguments[0]} up to {@code arguments[1]}, exclusive, and prints those that fail. */
+    public static void main(String[] arguments) {
+        Summary total = new Summary(0, 0, 0, 0, 0);
+        int failureCount = 0;
+        for (long seed = Long.parseLong(arguments[0]); seed < Long.parseLong(arguments[1]); seed++) {
+            try {
+                total = total.add(runSeed(seed));
+            } catch (AssertionError | RuntimeException e) {
+                failureCount++;
+                System.out.printf("seed=%d failed: ", seed);
+                e.printStackTrace(System.out);
+            }
+        }
+        System.out.printf("seeds=%s..%s failureCount=%d %s%n", arguments[0], arguments[1], failureCount, total);
+        System.exit(failureCount == 0 ? 0 : 1);
     }
 
     static Summary runSeed(long seed) {

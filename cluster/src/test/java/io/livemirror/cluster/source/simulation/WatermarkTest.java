@@ -63,6 +63,30 @@ class WatermarkTest {
     }
 
     @Test
+    void lagCountsTheLastContactAfterABackwardJump() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 1)) {
+            int sourceId = cluster.createSource();
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            ScriptedStream stream = new ScriptedStream(cluster, sourceId, 0);
+            stream.addHeartbeat(cluster.scheduler.getWallMicros()).send();
+            setClockOffset(cluster, -60_000_000);
+            for (int heartbeatCount = 0; heartbeatCount < 20; heartbeatCount++) {
+                stream.addHeartbeat(cluster.getNode(1).getWallMicros()).send();
+            }
+            cluster.scheduler.runFor(Scheduler.SECOND);
+
+            assertThat(cluster.getNode(1)
+                            .process
+                            .sourceNode
+                            .getWatermarks()
+                            .getLocalStatuses(1)
+                            .getFirst()
+                            .lagMicros())
+                    .isGreaterThan(1_000_000);
+        }
+    }
+
+    @Test
     void horizonAdvancesWithoutItsCoordinator() {
         try (SimulatedCluster cluster = startCluster()) {
             cluster.getNode(1).kill();

@@ -1,0 +1,92 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Moves of a source between five nodes, and the memberships that old disks remember. */
+class MembershipTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    private final SimulatedSender sender = cluster.addSender();
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void movedSourceIsServedThroughoutAndLeavesNothingBehind() {
+        moveAndSettle(List.of(1, 2, 3));
+        cluster.moveSource(sender.sourceId, List.of(4, 5, 1));
+
+        cluster.waitUntil("the source has moved", () -> {
+            assertThat(listServingNodeIds()).isNotEmpty();
+            return cluster.isSettled();
+        });
+        cluster.scheduler.runFor(2 * Scheduler.SECOND);
+
+        assertThat(listServingNodeIds()).containsExactly(4, 5);
+        assertThat(cluster.getNode(2).findGroup(sender.sourceId).getLog().getLastIndex())
+                .isZero();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void lostNodeIsReplaced() {
+        moveAndSettle(List.of(1, 2, 3));
+        cluster.getNode(1).kill();
+        cluster.moveSource(sender.sourceId, List.of(2, 4, 3));
+        cluster.waitUntil(
+                "node 4 is ready",
+                () -> listServingNodeIds().contains(4) && cluster.getNode(4).isReady());
+
+        cluster.getNode(2).kill();
+
+        assertThat(sender.isSaving()).isTrue();
+    }
+
+    @Test
+    void removedMembersDoNotElectAnOldDisk() {
+        moveAndSettle(List.of(1, 2, 3));
+        SimulatedNode node = cluster.getNode(1);
+        SimulatedDisk backup = node.disk.copy();
+        moveAndSettle(List.of(1, 4, 5));
+        cluster.getNode(4).process.pause();
+        cluster.getNode(5).process.pause();
+        node.kill();
+        node.disk = backup;
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        node.start();
+        assertThat(sender.isSaving()).isFalse();
+
+        cluster.getNode(4).process.resume();
+        cluster.getNode(5).process.resume();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void thirdVoterJoinsOnlyWhenBothOthersKnowOfIt() {
+        moveAndSettle(List.of(1, 2));
+        cluster.getNode(2).process.pause();
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        assertThat(sender.isSaving()).isFalse();
+
+        cluster.getNode(2).process.resume();
+        cluster.checkConvergence();
+    }
+
+    private void moveAndSettle(List<Integer> nodeIds) {
+        cluster.moveSource(sender.sourceId, nodeIds);
+        cluster.waitUntil("the source has moved", cluster::isSettled);
+        cluster.scheduler.runFor(2 * Scheduler.SECOND);
+    }
+
+    private List<Integer> listServingNodeIds() {
+        return cluster.nodes.stream()
+                .filter(node -> node.process != null && node.process.sourceNode.findStore(sender.sourceId) != null)
+                .map(node -> node.id)
+                .toList();
+    }
+}
