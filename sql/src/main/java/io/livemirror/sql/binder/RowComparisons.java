@@ -2,6 +2,7 @@ package io.livemirror.sql.binder;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionProperties;
@@ -53,10 +54,15 @@ final class RowComparisons {
         List<Expression> equalities = compareFields(ComparisonOperator.EQUAL, left, right);
         Expression result = ExpressionResolver.resolveComparison(lastOperator, left.getLast(), right.getLast());
         for (int index = left.size() - 2; index >= 0; index--) {
-            result = new Expression.Or(
-                    List.of(orderings.get(index), new Expression.And(List.of(equalities.get(index), result))));
+            result = new Expression.Case(
+                    List.of(new Expression.When(equalities.get(index), result)),
+                    orderings.get(index),
+                    DataType.BOOLEAN);
         }
-        return result;
+        // The implied bound on the first field lets a scan skip row groups.
+        ComparisonOperator bound = strictOperator.swapOperands().negateResult();
+        return new Expression.And(
+                List.of(ExpressionResolver.resolveComparison(bound, left.getFirst(), right.getFirst()), result));
     }
 
     /** Refuses operands that an expansion would evaluate several times with different results. */

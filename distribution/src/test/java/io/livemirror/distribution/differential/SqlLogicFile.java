@@ -1,4 +1,4 @@
-package io.livemirror.distribution.sql;
+package io.livemirror.distribution.differential;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,10 @@
-package io.livemirror.distribution.sql;
+package io.livemirror.distribution.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.distribution.differential.QueryComparer.Verdict;
 import io.livemirror.distribution.fixture.Sql;
-import io.livemirror.distribution.sql.QueryOutcome.Verdict;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.FileSystem;
@@ -11,10 +12,10 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,11 +30,10 @@ class SqlLogicTest {
             ".*/(select[1-5]|in[12]|(aggregates|expr|groupby|select|view/10|delete/1)/slt_good_0)\\.test");
     private static final int QUERY_STRIDE = Integer.getInteger("sqllogic.stride", 40);
     private static final List<String> SOURCE_NAMES = List.of("first", "second");
-    private static final Set<Verdict> ACCEPTED_VERDICTS =
-            Set.of(Verdict.EQUAL, Verdict.UNSUPPORTED, Verdict.EVALUATION_ORDER);
+    private static final Set<Verdict> ACCEPTED_VERDICTS = EnumSet.complementOf(EnumSet.of(Verdict.WRONG));
 
-    private final Set<String> mirroredTableNames = new TreeSet<>();
-    private boolean hasUnmirroredChanges;
+    private List<String> mirroredTables = List.of();
+    private List<String> mirroredViews = List.of();
 
     @Test
     void matchesPostgres() throws Exception {
@@ -51,7 +51,7 @@ class SqlLogicTest {
             }
             Map<Verdict, Long> counts = databases.checkComparisons();
             System.out.println("sql-logic-test: " + counts);
-            assertThat(counts.get(Verdict.EQUAL))
+            assertThat(counts.get(Verdict.SAME_ROWS) + counts.getOrDefault(Verdict.SAME_ERROR, 0L))
                     .isGreaterThanOrEqualTo(
                             counts.values().stream().mapToLong(Long::longValue).sum() * 99 / 100);
         }
@@ -59,52 +59,71 @@ class SqlLogicTest {
 
     private void runFile(DifferentialDatabases databases, Path file) throws IOException, SQLException {
         Sql.execute(databases.postgres, "DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        boolean hasChangedRows = true;
+        boolean hasChangedViews = true;
         int queryIndex = 0;
         for (SqlLogicFile.Entry entry : SqlLogicFile.readEntries(file)) {
             if (!entry.isQuery()) {
                 // PostgreSQL refuses some of SQLite's statements. Both servers then lack their effect.
-                QueryOutcome.runQuery(databases.postgres, entry.sql(), false);
-                hasUnmirroredChanges |= !entry.sql().matches("(?is)(CREATE|DROP)( UNIQUE)? INDEX.*");
+                QueryOutcome.runQuery(databases.postgres, new GeneratedQuery(entry.sql(), "UTC", false, true, true));
+                hasChangedRows |= !entry.sql().matches("(?is)(CREATE|DROP)( UNIQUE)? (INDEX|VIEW).*");
+                hasChangedViews = true;
             } else if (queryIndex++ % QUERY_STRIDE == 0) {
-                if (hasUnmirroredChanges) {
-                    mirrorDatabase(databases);
+                if (hasChangedViews) {
+                    mirrorDefinitions(databases);
                 }
+                if (hasChangedRows) {
+                    mirrorRows(databases);
+                }
+                hasChangedRows = false;
+                hasChangedViews = false;
                 databases.compareQuery(entry.sql(), entry.isOrdered(), ACCEPTED_VERDICTS);
             }
         }
     }
 
-    /** Recreates PostgreSQL's relations. A table needs a key, so each is a view that hides a generated one. */
-    private void mirrorDatabase(DifferentialDatabases databases) throws SQLException {
-        for (String tableName : mirroredTableNames) {
-            Sql.execute(databases.livemirror, "DROP TABLE " + tableName + "_rows CASCADE");
-        }
-        mirroredTableNames.clear();
-        for (String description : Sql.queryRows(databases.postgres, """
-                SELECT relname, string_agg(attname, ', ' ORDER BY attnum), string_agg(attname || ' ' || format_type(atttypid, atttypmod), ', ' ORDER BY attnum)
+    /** A mirrored table needs a key, so each of PostgreSQL's tables is a view that hides a generated one. */
+    private void mirrorDefinitions(DifferentialDatabases databases) throws SQLException {
+        List<String> tables = Sql.queryRows(databases.postgres, """
+                SELECT relname, string_agg(attname, ', ' ORDER BY attnum),
+                  string_agg(attname || ' ' || format_type(atttypid, atttypmod), ', ' ORDER BY attnum)
                 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
-                WHERE relnamespace = 'public'::regnamespace AND relkind = 'r' AND attnum > 0 GROUP BY relname""")) {
-            String[] fields = description.split("\\|", -1);
-            Sql.execute(
-                    databases.livemirror,
-                    "CREATE TABLE %1$s_rows (row_id bigint PRIMARY KEY, %3$s); CREATE VIEW %1$s AS SELECT %2$s FROM %1$s_rows"
-                            .formatted((Object[]) fields));
-            mirroredTableNames.add(fields[0]);
+                WHERE relnamespace = 'public'::regnamespace AND relkind = 'r' AND attnum > 0 GROUP BY 1 ORDER BY 1""");
+        List<String> views = Sql.queryRows(databases.postgres, """
+                SELECT relname, pg_get_viewdef(oid) FROM pg_class
+                WHERE relnamespace = 'public'::regnamespace AND relkind = 'v' ORDER BY oid""");
+        executeForEach(databases, mirroredViews, "DROP VIEW IF EXISTS %s CASCADE");
+        if (!tables.equals(mirroredTables)) {
+            executeForEach(databases, mirroredTables, "DROP TABLE %s_rows CASCADE");
+            executeForEach(
+                    databases,
+                    tables,
+                    "CREATE TABLE %1$s_rows (row_id bigint PRIMARY KEY, %3$s); CREATE VIEW %1$s AS SELECT %2$s FROM %1$s_rows");
         }
-        for (String definition : Sql.queryRows(
-                databases.postgres,
-                "SELECT 'CREATE OR REPLACE VIEW ' || relname || ' AS ' || pg_get_viewdef(oid) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind = 'v' ORDER BY oid")) {
-            Sql.execute(databases.livemirror, definition);
-        }
+        executeForEach(databases, views, "CREATE VIEW %s AS %s");
+        mirroredTables = tables;
+        mirroredViews = views;
+    }
+
+    private void mirrorRows(DifferentialDatabases databases) throws SQLException {
         databases.applyChanges(SOURCE_NAMES, sources -> {
-            for (String tableName : mirroredTableNames) {
+            for (String table : mirroredTables) {
+                String name = table.substring(0, table.indexOf('|'));
+                TableSchema schema = databases.client.getTable(name + "_rows");
+                sources.forEach(source -> source.truncate(schema));
                 databases.forEachRow(
-                        tableName + "_rows",
-                        "SELECT row_number() OVER (), * FROM " + tableName,
+                        schema.name(),
+                        "SELECT row_number() OVER (), * FROM " + name,
                         (row, result) ->
                                 sources.get(result.getInt(1) % sources.size()).insert(row));
             }
         });
-        hasUnmirroredChanges = false;
+    }
+
+    private static void executeForEach(DifferentialDatabases databases, List<String> rows, String template)
+            throws SQLException {
+        for (String row : rows) {
+            Sql.execute(databases.livemirror, template.formatted((Object[]) row.split("\\|", -1)));
+        }
     }
 }

@@ -1,9 +1,9 @@
-package io.livemirror.distribution.sql;
+package io.livemirror.distribution.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.distribution.differential.QueryComparer.Verdict;
 import io.livemirror.distribution.fixture.Sql;
-import io.livemirror.distribution.sql.QueryOutcome.Verdict;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -35,15 +35,18 @@ class QueryStructureTest {
                 databases.compareQuery(
                         sql,
                         sql.endsWith("-- ordered"),
-                        Set.of(sql.endsWith("-- unsupported") ? Verdict.UNSUPPORTED : Verdict.EQUAL));
+                        sql.endsWith("-- unsupported")
+                                ? Set.of(Verdict.UNSUPPORTED)
+                                : Set.of(Verdict.SAME_ROWS, Verdict.SAME_ERROR));
             }
-            QueryGenerator generator = new QueryGenerator(SEED * 31 + sourceCount);
+            QueryStructureGenerator generator = new QueryStructureGenerator(SEED * 31 + sourceCount);
             for (int index = 0; index < QUERY_COUNT; index++) {
-                databases.compareQuery(generator.generateQuery(), false, Set.of(Verdict.EQUAL));
+                databases.compareQuery(
+                        generator.generateQuery(), false, Set.of(Verdict.SAME_ROWS, Verdict.NO_REFERENCE));
             }
             Map<Verdict, Long> counts = databases.checkComparisons();
             System.out.printf("sourceCount=%d: %s%n", sourceCount, counts);
-            assertThat(counts.get(Verdict.EQUAL)).isGreaterThan(QUERY_COUNT);
+            assertThat(counts.get(Verdict.SAME_ROWS)).isGreaterThan(QUERY_COUNT);
         }
     }
 

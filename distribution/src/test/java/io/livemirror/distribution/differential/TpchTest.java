@@ -1,8 +1,8 @@
-package io.livemirror.distribution.sql;
+package io.livemirror.distribution.differential;
 
 import io.livemirror.client.SourceWriter;
+import io.livemirror.distribution.differential.QueryComparer.Verdict;
 import io.livemirror.distribution.fixture.Sql;
-import io.livemirror.distribution.sql.QueryOutcome.Verdict;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.workload.tpch.TpchData;
 import io.livemirror.workload.tpch.TpchLoader;
@@ -107,11 +107,13 @@ class TpchTest {
                         change.accept(sources.get(TpchLoader.findSourceIndex(result.getLong(1), sources.size())), row));
     }
 
-    private static void compareQueries(DifferentialDatabases databases) throws IOException {
+    private static void compareQueries(DifferentialDatabases databases) throws IOException, SQLException {
         for (int queryNumber = 1; queryNumber <= TpchQueries.QUERY_COUNT; queryNumber++) {
             // Query 11's sort key has ties.
             databases.compareQuery(
-                    TpchQueries.readQuery(queryNumber, DATA.scaleFactor()), queryNumber != 11, Set.of(Verdict.EQUAL));
+                    TpchQueries.readQuery(queryNumber, DATA.scaleFactor()),
+                    queryNumber != 11,
+                    Set.of(Verdict.SAME_ROWS));
         }
         databases.checkComparisons();
     }

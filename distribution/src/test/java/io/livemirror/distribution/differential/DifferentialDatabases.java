@@ -1,11 +1,11 @@
-package io.livemirror.distribution.sql;
+package io.livemirror.distribution.differential;
 
 import io.livemirror.client.IngestClient;
 import io.livemirror.client.SourceWriter;
+import io.livemirror.distribution.differential.QueryComparer.Verdict;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestPostgres;
-import io.livemirror.distribution.sql.QueryOutcome.Verdict;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.workload.model.Timestamps;
 import java.io.IOException;
@@ -33,6 +33,7 @@ final class DifferentialDatabases implements AutoCloseable {
 
     private final TestPostgres server = new TestPostgres();
     private final TestCluster cluster;
+    private final QueryComparer comparer;
     private final Map<String, SourceWriter> writers = new LinkedHashMap<>();
     private final Map<Verdict, Long> verdictCounts = new TreeMap<>();
     private final List<String> differences = new ArrayList<>();
@@ -42,7 +43,9 @@ final class DifferentialDatabases implements AutoCloseable {
         postgres = server.connect();
         livemirror = cluster.connect(1);
         client = cluster.createIngestClient();
-        executeOnBoth("SET client_min_messages = warning; SET TimeZone = 'UTC'; SET statement_timeout = '60s'");
+        comparer = new QueryComparer(postgres, livemirror);
+        // Loading a test's rows can exceed the comparer's timeout.
+        executeOnBoth("SET client_min_messages = warning; SET statement_timeout = '60s'");
     }
 
     void executeOnBoth(String sql) throws SQLException {
@@ -96,13 +99,13 @@ final class DifferentialDatabases implements AutoCloseable {
     }
 
     /** Runs a query on both servers, and records a difference unless its verdict is one of {@code accepted}. */
-    void compareQuery(String sql, boolean isOrdered, Set<Verdict> accepted) {
-        QueryOutcome expected = QueryOutcome.runQuery(postgres, sql, isOrdered);
-        QueryOutcome actual = QueryOutcome.runQuery(livemirror, sql, isOrdered);
-        Verdict verdict = actual.compareWith(expected);
-        verdictCounts.merge(verdict, 1L, Long::sum);
-        if (!accepted.contains(verdict) && differences.size() < MAX_DIFFERENCE_COUNT) {
-            differences.add("%n%s%n  expected: %s%n  actual:   %s".formatted(sql, expected, actual));
+    void compareQuery(String sql, boolean isOrdered, Set<Verdict> accepted) throws SQLException {
+        QueryComparer.Comparison comparison =
+                comparer.compareAnswers(new GeneratedQuery(sql, "UTC", isOrdered, true, true));
+        verdictCounts.merge(comparison.verdict(), 1L, Long::sum);
+        if (!accepted.contains(comparison.verdict()) && differences.size() < MAX_DIFFERENCE_COUNT) {
+            differences.add("%n%s: %s"
+                    .formatted(comparison.verdict(), comparison.report().isEmpty() ? sql : comparison.report()));
         }
     }
 

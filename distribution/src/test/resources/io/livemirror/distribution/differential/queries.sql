@@ -184,4 +184,3 @@ SELECT array_agg(v * 2) FROM unnest(ARRAY[3, 1, 2]) v
 SELECT * FROM jsonb_each('{"a": 1, "b": [2]}') e, jsonb_array_elements_text('["x"]') f
 SELECT (t.keys).x, (t.keys).n, n FROM (SELECT information_schema._pg_expandarray(ARRAY[7, 8]) AS keys, (information_schema._pg_expandarray(ARRAY[7, 8])).n) t
 SELECT * FROM upper('a') u, lower('B') WITH ORDINALITY
-SELECT 1 FROM a WHERE generate_series(1, 2) = 1

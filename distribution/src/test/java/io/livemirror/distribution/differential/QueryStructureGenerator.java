@@ -1,4 +1,4 @@
-package io.livemirror.distribution.sql;
+package io.livemirror.distribution.differential;
 
 import java.util.List;
 import java.util.Random;
@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * Generates deterministic queries that nest joins, subqueries, grouping, windows and set operations. Every table and
  * every derived table has the integer columns id, k, x and y.
  */
-final class QueryGenerator {
+final class QueryStructureGenerator {
     private static final List<String> COLUMNS = List.of("id", "k", "x", "y");
     private static final String ALL_COLUMNS = "(id, k, x, y)";
 
@@ -21,7 +21,7 @@ final class QueryGenerator {
     private final Random random;
     private int aliasCount;
 
-    QueryGenerator(long seed) {
+    QueryStructureGenerator(long seed) {
         random = new Random(seed);
     }
 
