@@ -2,8 +2,10 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.util.List;
@@ -124,6 +126,24 @@ class IngestRulesTest {
 
         assertThat(stream.error.getSqlState()).isEqualTo(SqlState.OBJECT_IN_USE);
         assertThat(readKeys(200)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void reconnectInsideATransactionDoesNotJoinItsFragmentsToTheNextOne() {
+        stream.builder.beginTransaction(1, 100);
+        stream.builder.insert(cluster.createRow(-1, 0));
+        stream.send();
+
+        // The batch arrives in the same cycle as the request to open the stream.
+        IngestStream next = cluster.findLeader(sourceId).process.sourceNode.openStream(sourceId, stream);
+        ChangeBatchBuilder builder = new ChangeBatchBuilder(0, (_, batch) -> next.appendBatch(batch));
+        builder.beginTransaction(1, 100);
+        builder.insert(cluster.createRow(1, 0));
+        builder.commit();
+        builder.heartbeat(100);
+        stream.send();
+
+        assertThat(readKeys(100)).containsExactly(1L);
     }
 
     @Test

@@ -1,0 +1,67 @@
+# Old disks, and the tests of each rule
+
+## Problem
+
+Raft assumes that a node never forgets what it synced. A restored backup, a replaced disk and a corrupt segment all break
+that, and the node cannot tell.
+
+## Choice
+
+Every restarted member is *unconfirmed* until a leader has brought it up to date and heard from the third member since.
+An empty disk and a log cut off at a corrupt frame are simply very old disks, so there is one recovery path. The price is
+availability: with one node down, restarting a second one stops the source.
+
+- No vote is recorded. A member votes only as it enters a term, and never repeats a vote, because the candidate may be
+  the old-disk incarnation of a node that already led that term.
+- Giving an empty disk a new member id would need the catalog, and so the object store, on the recovery path. Instead,
+  two empty voters cannot elect a non-empty log.
+- A node that sees a source being created is confirmed from the start. Otherwise no source could be created while a
+  node is down.
+
+## What the simulator found
+
+| Finding | Fix |
+| --- | --- |
+| A node restored from a backup was elected by the two other members of its old membership, which had been removed and had discarded their logs. Committed entries were lost. | A removed member keeps one committed position and refuses older candidates. A unanimous election includes the placement's members. |
+| A change from two voters to three committed on the leader and the new member. The leader lost its disk, and elected the other old member in the old membership. | That one kind of change needs both old voters. |
+| After a backward clock jump, a gateway that had just subscribed reported 75 ms of lag for a snapshot 1.9 s old. It kept a history of receipt times, and guessed where it had none. | The leader logs an estimate of the source's clock that does not move backward, and gateways keep no history. |
+
+The first two appeared once each in the first 2,000 seeds.
+
+## Rule removal
+
+Each rule was removed from the production code in turn, and the tests were run. The table names one test that failed.
+Nine of the 30 removals at first failed nothing, and got the tests below, except for the last row.
+
+| Rule removed | Failing test |
+| --- | --- |
+| A heartbeat is refused until its sequence is logged | `IngestRulesTest.heartbeatIsRefusedUntilItsSequenceIsLogged` |
+| A heartbeat proves its sequence's raised timestamp | `IngestRulesTest.outOfOrderTimestampsAreRaisedAndProvedByTheHeartbeat` |
+| A commit at t proves only t - 1 µs | `FailoverTest`, invariant `ONLY_SENT_DATA_IS_SAVED` |
+| Deduplicate and raise against the log's tail | `FailoverTest.isolatedLeaderRedirectsItsSender`, invariant `REPLAY_NEVER_FAILS` |
+| Acknowledge only what is saved | `IngestRulesTest.unsavedTransactionsAreDeduplicatedAndNotAcknowledged` |
+| A follower acknowledges only what is synced | `FailoverTest.followersAcknowledgeOnlyWhatIsDurable` |
+| A new stream abandons the incomplete transaction | `IngestRulesTest.reconnectInsideATransactionDoesNotJoinItsFragmentsToTheNextOne` |
+| Replay skips abandoned fragments | `IngestRulesTest.newConnectionAbandonsTheFragmentsAndRefusesTheFramesOfTheEarlierOne` |
+| An unconfirmed member does not count; the third member confirms the leader | `FailoverTest.restartedFollowerCountsOnlyAfterTheThirdMemberConfirmsTheLeader` (both) |
+| A member catches up before it is confirmed | `FailoverTest.emptyDiskCatchesUpFromACheckpoint`, invariant `CONFIRMED_MEMBER_HAS_CAUGHT_UP` |
+| An election needs two confirmed members or all | `BallotTest.unconfirmedVoterRequiresAllThree` |
+| Two empty disks need the operator | `FailoverTest.twoEmptyDisksNeedTheOperator` |
+| A removed member keeps a committed position | `MembershipTest.removedMembersDoNotElectAnOldDisk` |
+| Unanimity includes the placement | `BallotTest.unanimityIncludesTheTargetMembers` |
+| From two voters to three needs both | `MembershipTest.thirdVoterJoinsOnlyWhenBothOthersKnowOfIt` |
+| Members discard their logs after a forced election | `FailoverTest.membersWithLostEntriesRejoinAForcedLeader` |
+| A restarted replica answers only after catching up | `FailoverTest.twoEmptyDisksNeedTheOperator`, invariant `SAVED_DATA_SURVIVES` |
+| Frames are checked against the segment's generation | `WriteAheadLogTest.reusedSegmentDoesNotReturnItsOldRecords` |
+| Recovered records are synced | `LogRetentionTest.recoveredRecordsAreSyncedBeforeTheyCount` |
+| A leader with a stalled disk resigns | `FailoverTest.leaderThatCannotSaveResigns` |
+| A leader without a majority resigns | `FailoverTest.leaderThatHearsNobodyResigns` |
+| PreVote respects a live leader | `FailoverTest.followerThatCannotHearTheLeaderDoesNotDeposeIt` |
+| A checkpoint counts only in its upload term | `FailoverTest.checkpointOfAnEarlierTermIsNotCommitted` |
+| The log's budget causes backpressure | `LogRetentionTest.objectStoreOutageCausesBackpressureAtTheBudgetAndNoLoss` |
+| Lag covers the oldest excluded entry after a clock jump | `WatermarkTest.backwardJumpOfAllClocksIsReportedAsLagUntilTheyCatchUp` |
+| Lag covers the last contact | `WatermarkTest.lagCountsTheLastContactAfterABackwardJump` |
+| A checkpoint is cut at a transaction boundary | None. A cut inside a transaction is harmless here: the transaction is already saved, its rows are above the watermark, and replay continues with the next fragment. |
+
+Refusing the frames of an earlier connection has no line to remove, because a source has one stream at a time.
+`IngestRulesTest.newConnectionAbandonsTheFragmentsAndRefusesTheFramesOfTheEarlierOne` checks it.
