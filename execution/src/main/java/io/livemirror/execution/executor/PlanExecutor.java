@@ -18,6 +18,7 @@ import io.livemirror.execution.operator.ProjectSink;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.RuntimeFilter;
+import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.operator.TableFunctionSink;
 import io.livemirror.execution.operator.join.KeySet;
@@ -95,7 +96,14 @@ public final class PlanExecutor {
         return (filters, sinkFactory) -> {
             try (NodeContext context = createContext(node)) {
                 Supplier<BatchSink> sinks = runtime.counters() == null ? sinkFactory : countRows(sinkFactory, context);
-                executeNode(node, new NodeRun(this, scope, context, filters, sinks));
+                executeNode(
+                        node,
+                        new NodeRun(
+                                this,
+                                scope,
+                                context,
+                                filters,
+                                mayWidenBatches(node) ? () -> new SplittingSink(sinks.get()) : sinks));
             }
         };
     }
@@ -250,6 +258,14 @@ public final class PlanExecutor {
         }
         return new PlanRewriter(input -> cutFragment(input, broadcasts, run), run.scope()::bindExpression)
                 .rewriteNode(node);
+    }
+
+    private static boolean mayWidenBatches(PlanNode node) {
+        return switch (node) {
+            case Project project -> !project.expressions().stream().allMatch(ColumnReference.class::isInstance);
+            case TableScan _, Join _, TableFunction _, Aggregate _, Window _ -> true;
+            default -> false;
+        };
     }
 
     private static Supplier<BatchSink> countRows(Supplier<BatchSink> sinkFactory, NodeContext context) {

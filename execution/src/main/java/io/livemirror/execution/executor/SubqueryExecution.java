@@ -14,6 +14,7 @@ import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.operator.join.HashJoin;
 import io.livemirror.execution.plan.JoinType;
@@ -40,7 +41,8 @@ final class SubqueryExecution extends StreamingSink {
     private final boolean isMemoizing;
     private final Map<List<Literal>, Batch> memoizedResults = new HashMap<>();
     private long memoizedBytes;
-    private final BatchBuilder outputRows;
+    private final List<DataType> outputTypes;
+    private BatchBuilder outputRows;
 
     private SubqueryExecution(Apply node, NodeRun run, BatchSink output) {
         super(output);
@@ -49,7 +51,8 @@ final class SubqueryExecution extends StreamingSink {
         inputTypes = PlanNodes.getOutputTypes(node.input());
         subqueryTypes = PlanNodes.getOutputTypes(node.subquery());
         isMemoizing = !PlanRewriter.containsExpression(node.subquery(), ExpressionProperties::isVolatile);
-        outputRows = new BatchBuilder(PlanNodes.getOutputTypes(node));
+        outputTypes = PlanNodes.getOutputTypes(node);
+        outputRows = new BatchBuilder(outputTypes);
     }
 
     static void executeApply(Apply node, NodeRun run) {
@@ -141,7 +144,8 @@ final class SubqueryExecution extends StreamingSink {
             outputRows.getColumn(inputTypes.size() + column).appendValue(rightColumns[column], rightRow);
         }
         outputRows.finishRow();
-        if (outputRows.getRowCount() >= Batch.TARGET_ROW_COUNT) {
+        if (outputRows.getRowCount() >= Batch.TARGET_ROW_COUNT
+                || outputRows.getRetainedBytes() >= SplittingSink.TARGET_BATCH_BYTES) {
             flushRows();
         }
     }
@@ -149,7 +153,7 @@ final class SubqueryExecution extends StreamingSink {
     private void flushRows() {
         if (outputRows.getRowCount() > 0) {
             output.accept(outputRows.build());
-            outputRows.clear();
+            outputRows = new BatchBuilder(outputTypes);
         }
     }
 

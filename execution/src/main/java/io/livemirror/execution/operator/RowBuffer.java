@@ -53,7 +53,8 @@ public final class RowBuffer implements AutoCloseable {
                     builder = new BatchBuilder(types, batch.rowCount());
                 }
                 builder.appendAll(batch);
-                if (builder.getRowCount() >= Batch.TARGET_ROW_COUNT / 2) {
+                if (builder.getRowCount() >= Batch.TARGET_ROW_COUNT / 2
+                        || builder.getRetainedBytes() >= SplittingSink.TARGET_BATCH_BYTES) {
                     finish();
                 }
             }

@@ -93,11 +93,30 @@ final class JoinTest extends PlanTestBase {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "RIGHT", "RIGHT_ANTI"})
+    void joinsOneOversizedKeyInBlocks(JoinType type) {
+        List<List<Object>> left = createRandomRows(4, 1, 100_000);
+        List<List<Object>> right = createRandomRows(40_000, 1, 50);
+        harness.setMemoryLimit(500_000);
+        for (List<JoinKey> keys : List.of(List.<JoinKey>of(), List.of(new JoinKey(0, 0, NullMode.NO_MATCH)))) {
+            Join join = new Join(
+                    harness.createTable(TYPES, left),
+                    harness.createTable(TYPES, right),
+                    type,
+                    keys,
+                    CONDITION,
+                    null,
+                    false);
+            assertThat(toMultiset(harness.runPlan(join))).isEqualTo(toMultiset(joinByNestedLoop(join, left, right)));
+        }
+    }
+
     @Test
-    void refusesUnpartitionableInputAboveTheLimit() {
+    void refusesUnpartitionableOuterJoinAboveTheLimit() {
         PlanNode table = harness.createTable(TYPES, createRandomRows(50_000, 10, 50));
         harness.setMemoryLimit(500_000);
-        assertFails(new Join(table, table, JoinType.INNER, List.of(), CONDITION, null, false), SqlState.OUT_OF_MEMORY);
+        assertFails(new Join(table, table, JoinType.LEFT, List.of(), CONDITION, null, false), SqlState.OUT_OF_MEMORY);
     }
 
     @Test

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
+import io.livemirror.execution.plan.JoinType;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.DistinctOn;
+import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Limit;
 import io.livemirror.execution.plan.PlanNode.SetOperation;
 import io.livemirror.execution.plan.PlanNode.Sort;
@@ -68,6 +70,17 @@ final class SortTest extends PlanTestBase {
         harness.setMemoryLimit(200_000);
         assertThat(formatRows(harness.runPlan(sort))).isEqualTo(formatRows(sortRows(rows, keys)));
         assertThat(harness.getCounter(sort, PlanStatistics.SPILLED_BYTES)).isGreaterThan(2_000_000);
+    }
+
+    @Test
+    void sortsRowsThatJoinWidensBeyondTheHeap() {
+        PlanNode wide = harness.createTable(List.of(DataType.TEXT), List.of(createRow("x".repeat(4 << 20))));
+        PlanNode ids = harness.createTable(List.of(DataType.BIGINT), createRows(700, row -> createRow(700L - row)));
+        PlanNode join = new Join(ids, wide, JoinType.INNER, List.of(), null, null, false);
+        PlanNode topN = new TopN(join, List.of(new SortKey(0, false, false)), toBigint(2), null);
+        harness.setMemoryLimit(200 << 20);
+        assertThat(harness.runPlan(topN)).extracting(List::getFirst).containsExactly(1L, 2L);
+        assertThat(harness.getCounter(topN, PlanStatistics.SPILLED_BYTES)).isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
@@ -24,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link Join}. The right input becomes a {@link JoinTable} that the left one probes. If it does not fit the memory
- * limit, both inputs are partitioned on disk and each pair of partitions is joined in the same way.
+ * limit, both inputs are partitioned on disk and each pair of partitions is joined in the same way. Rows that no key can
+ * separate are joined in blocks, each with a pass over the left input.
  */
 public final class HashJoin implements AutoCloseable {
     private static final int MAX_PARTITIONING_DEPTH = 3;
-    private static final int MAX_TABLE_ROWS = 1 << 29;
+
+    /** Keeps every array of a table within the range of an int. */
     private static final long MAX_TABLE_BYTES = 2_000_000_000;
 
     private final JoinDefinition definition;
@@ -37,6 +40,7 @@ public final class HashJoin implements AutoCloseable {
     private final MemoryReservation reservation;
     private @Nullable JoinTable table;
     private @Nullable SpilledPartitions rightPartitions;
+    private @Nullable RowBuffer oversizedRows;
     private List<ColumnFilter> keyFilters = List.of();
 
     /** The condition of {@code node} has its parameters bound. */
@@ -62,22 +66,23 @@ public final class HashJoin implements AutoCloseable {
         List<ColumnFilter> filters = definition.dropsUnmatchedLeft()
                 ? ColumnFilter.remapColumns(outputFilters, column -> definition.outputColumns[column] - leftCount)
                 : List.of();
-        try (RowBuffer rows = RowBuffer.collectRows(right, filters, definition.rightTypes, context)) {
-            long tableBytes = rows.getByteCount() + JoinIndex.BYTES_PER_ROW * rows.getRowCount();
-            boolean isAddressable = rows.getRowCount() <= MAX_TABLE_ROWS && rows.getByteCount() <= MAX_TABLE_BYTES;
-            boolean isFitting =
-                    tableBytes <= RowBuffer.UNRESERVED_BYTES || (isAddressable && reservation.tryResize(tableBytes));
-            if (!isFitting && definition.definiteKeyCount > 0 && depth < MAX_PARTITIONING_DEPTH) {
-                SpilledPartitions partitions = createPartitions(definition.rightTypes, definition.rightKeys);
-                context.runPipeline(rows.getMorsels(), partitions::createSink);
-                rightPartitions = partitions;
+        RowBuffer rows = RowBuffer.collectRows(right, filters, definition.rightTypes, context);
+        long tableBytes = estimateTableBytes(rows.getByteCount(), rows.getRowCount());
+        if (!tryReserve(reservation, tableBytes)) {
+            if (definition.definiteKeyCount > 0 && depth < MAX_PARTITIONING_DEPTH) {
+                rightPartitions = createPartitions(definition.rightTypes, definition.rightKeys);
+                context.runPipeline(rows.getMorsels(), rightPartitions::createSink);
+                rows.close();
                 return;
             }
-            if (!isFitting) {
-                reservation.resize(tableBytes, "a join input that cannot be partitioned by key");
+            if (!definition.tracksLeftMatches()) {
+                oversizedRows = rows;
+                return;
             }
-            table = new JoinTable(definition, rows.concatenateBatches(), context);
+            reservation.resize(tableBytes, "a join input that cannot be partitioned by key");
         }
+        table = new JoinTable(definition, rows.concatenateBatches(), context);
+        rows.close();
         if (depth == 0 && definition.dropsUnmatchedLeft()) {
             keyFilters = table.createRuntimeFilters(context);
         }
@@ -94,6 +99,8 @@ public final class HashJoin implements AutoCloseable {
         }
         if (table != null) {
             probeInMemory(table, left, filters, sinkFactory);
+        } else if (oversizedRows != null) {
+            probeInBlocks(oversizedRows, left, filters, sinkFactory);
         } else {
             probePartitions(Objects.requireNonNull(rightPartitions), left, filters, sinkFactory);
         }
@@ -105,6 +112,9 @@ public final class HashJoin implements AutoCloseable {
         reservation.close();
         if (rightPartitions != null) {
             rightPartitions.close();
+        }
+        if (oversizedRows != null) {
+            oversizedRows.close();
         }
     }
 
@@ -152,6 +162,39 @@ public final class HashJoin implements AutoCloseable {
             }
         }
         pool.finishSinks(context);
+    }
+
+    private void probeInBlocks(
+            RowBuffer right, RowProducer left, List<ColumnFilter> filters, Supplier<BatchSink> sinkFactory) {
+        SinkPool pool = new SinkPool(sinkFactory);
+        try (RowBuffer leftRows = RowBuffer.collectRows(left, filters, definition.leftTypes, context);
+                MemoryReservation blockMemory = context.createReservation()) {
+            BatchBuilder block = new BatchBuilder(definition.rightTypes);
+            for (int batchIndex = 0; batchIndex < right.getBatchCount(); batchIndex++) {
+                block.appendAll(right.readBatch(batchIndex));
+                // The next batch may double the block's arrays.
+                boolean canGrow =
+                        tryReserve(blockMemory, estimateTableBytes(2 * block.getRetainedBytes(), block.getRowCount()));
+                if (!canGrow || batchIndex == right.getBatchCount() - 1) {
+                    probeInMemory(
+                            new JoinTable(definition, block.build(), context),
+                            (_, sinks) -> context.runPipeline(leftRows.getMorsels(), sinks),
+                            List.of(),
+                            pool);
+                    block = new BatchBuilder(definition.rightTypes);
+                }
+            }
+        }
+        pool.finishSinks(context);
+    }
+
+    private static long estimateTableBytes(long rowBytes, long rowCount) {
+        return rowBytes + JoinIndex.BYTES_PER_ROW * rowCount;
+    }
+
+    private static boolean tryReserve(MemoryReservation memory, long tableBytes) {
+        return tableBytes <= RowBuffer.UNRESERVED_BYTES
+                || (tableBytes <= MAX_TABLE_BYTES && memory.tryResize(tableBytes));
     }
 
     private SpilledPartitions createPartitions(List<DataType> types, KeyColumns keys) {

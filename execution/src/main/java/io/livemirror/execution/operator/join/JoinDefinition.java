@@ -70,6 +70,11 @@ final class JoinDefinition {
         };
     }
 
+    /** Returns whether the output depends on which left rows have a match. */
+    boolean tracksLeftMatches() {
+        return !dropsUnmatchedLeft() || type == JoinType.SEMI;
+    }
+
     /** Returns whether the output depends on which right rows have a match. */
     boolean tracksRightMatches() {
         return type == JoinType.RIGHT || type == JoinType.FULL || !type.hasLeftColumns();

@@ -35,7 +35,7 @@ final class ProbeSink extends StreamingSink {
         this.buildMatches = buildMatches;
         this.context = context;
         finder = new MatchFinder(definition, table, context.getEvaluationContext());
-        tracksProbeMatches = !definition.dropsUnmatchedLeft() || definition.type == JoinType.SEMI;
+        tracksProbeMatches = definition.tracksLeftMatches();
     }
 
     @Override

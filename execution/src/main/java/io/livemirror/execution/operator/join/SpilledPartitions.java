@@ -11,6 +11,7 @@ import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.SplittingSink;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,12 +51,14 @@ final class SpilledPartitions implements AutoCloseable {
     }
 
     BatchSink createSink() {
-        BatchBuilder buffer = new BatchBuilder(types);
         return new BatchSink() {
+            private BatchBuilder buffer = new BatchBuilder(types);
+
             @Override
             public void accept(Batch batch) {
                 buffer.appendAll(batch);
-                if (buffer.getRowCount() >= BUFFERED_ROW_COUNT) {
+                if (buffer.getRowCount() >= BUFFERED_ROW_COUNT
+                        || buffer.getRetainedBytes() >= SplittingSink.TARGET_BATCH_BYTES) {
                     finish();
                 }
             }
@@ -63,7 +66,7 @@ final class SpilledPartitions implements AutoCloseable {
             @Override
             public void finish() {
                 writeRows(buffer.build());
-                buffer.clear();
+                buffer = new BatchBuilder(types);
             }
         };
     }

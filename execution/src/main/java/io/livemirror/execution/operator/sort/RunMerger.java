@@ -63,9 +63,10 @@ final class RunMerger {
                 heap[0] = heap[--heapSize];
             }
             siftDown(0);
-            if (builder.getRowCount() == SortedRun.BATCH_ROW_COUNT) {
+            if (builder.getRowCount() == SortedRun.BATCH_ROW_COUNT
+                    || builder.getRetainedBytes() >= SortedRun.BATCH_BYTES) {
                 sink.accept(builder.build());
-                builder.clear();
+                builder = new BatchBuilder(order.getExtendedTypes(), builder.getRowCount());
                 context.yieldToScheduler();
             }
         }

@@ -14,6 +14,7 @@ import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.SortKey;
@@ -118,7 +119,10 @@ public final class SortOperator {
             } else {
                 int candidateCount = selectCandidates(extended);
                 rows.appendSelected(extended, selection, 0, candidateCount);
-                if (rows.getRowCount() - rowLimit >= Math.max(rowLimit, MIN_ROWS_BETWEEN_CUTS)) {
+                long surplusCount = rows.getRowCount() - rowLimit;
+                if (surplusCount >= rowLimit
+                        && (surplusCount >= MIN_ROWS_BETWEEN_CUTS
+                                || rows.getRetainedBytes() >= SplittingSink.TARGET_BATCH_BYTES)) {
                     cutRows();
                 }
             }

@@ -1,6 +1,7 @@
 package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
@@ -15,11 +16,15 @@ record SortedRun(int batchCount, IntFunction<Batch> batchReader) {
     /** A merge holds one batch of each run, so they are smaller than usual. */
     static final int BATCH_ROW_COUNT = 512;
 
+    static final int BATCH_BYTES = 256 << 10;
+
     /** Returns the run of the first {@code rowCount} of {@code sortedRows}. */
     static SortedRun ofRows(Batch rows, int[] sortedRows, int rowCount) {
-        return new SortedRun(Math.ceilDiv(rowCount, BATCH_ROW_COUNT), batchIndex -> {
-            int start = batchIndex * BATCH_ROW_COUNT;
-            int end = Math.min(start + BATCH_ROW_COUNT, rowCount);
+        int batchRowCount =
+                Math.clamp((long) BATCH_BYTES * rows.rowCount() / BatchCodec.measureBatch(rows), 1, BATCH_ROW_COUNT);
+        return new SortedRun(Math.ceilDiv(rowCount, batchRowCount), batchIndex -> {
+            int start = batchIndex * batchRowCount;
+            int end = Math.min(start + batchRowCount, rowCount);
             return rows.select(Arrays.copyOfRange(sortedRows, start, end), end - start);
         });
     }

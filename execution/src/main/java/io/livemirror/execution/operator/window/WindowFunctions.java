@@ -102,17 +102,18 @@ final class WindowFunctions {
     private ColumnVector computeFrameValues() {
         FrameRanges frames = computeFrames();
         int[] ranges = new int[FrameRanges.BOUNDARY_COUNT];
-        VectorBuilder results = new VectorBuilder(call.resultType(), rows.batch.rowCount());
-        for (int row = 0; row < rows.batch.rowCount(); row++) {
+        // Selecting shares the bytes of a value that many frames repeat. The row after the last is null.
+        int rowCount = rows.batch.rowCount();
+        VectorBuilder values = new VectorBuilder(call.resultType(), rowCount + 1);
+        values.appendAll(getArgument(0), rowCount);
+        values.appendNull();
+        int[] targets = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
             frames.getRanges(row, ranges);
             int target = findFrameRow(ranges, getFramePosition(row, ranges));
-            if (target == NO_ROW) {
-                results.appendNull();
-            } else {
-                results.appendValue(getArgument(0), target);
-            }
+            targets[row] = target == NO_ROW ? rowCount : target;
         }
-        return results.build();
+        return values.build().select(targets, rowCount);
     }
 
     /** Returns the 0-based position in the frame of the row that the call reads, or a negative value for none. */
