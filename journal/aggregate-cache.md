@@ -44,5 +44,7 @@ with the table.
 ## Not built
 
 - A log of each row group's deleted values, shared by all dashboards, would read each deleted row once instead of once per
-  query. Scattered reads are a third of the query CPU under the benchmark, which bounds the gain.
+  query. Scattered reads are a third of the query CPU under the benchmark, which bounds the gain. Filled in pieces
+  small enough to be current, it would read every queried column of every deleted row, at an estimated 700 ns per row against
+  560 ns for today's twenty queries, which read their other columns only for the rows that pass.
 - Keeping each group's two highest values would make the rescans for `max` much rarer.

@@ -36,6 +36,11 @@ Through SQL on one node with 4 shared cores, by profile samples per query, which
 | Change | Query | Before | After |
 | --- | --- | --- | --- |
 | The top-N threshold applies to blocks with nulls | `top_parcels`, 14 M rows | 23 ms | 9 ms |
+| String equality on stored bytes | `tracking_code = '...'`, 14 M rows | 57 ms | 26 ms |
+| Rows bypass a table that does not reduce them, and a partial step then skips its merge | 14 M distinct strings | 1,450 ms | 920 ms |
+| The same | `count(DISTINCT order_id)` by status, 12 M pairs, spilling | 1,660 ms | 1,440 ms |
+| Percentiles count each distinct value beside the data first | Median weight by status, 14 M rows | 2,030 ms | 320 ms |
+| The same | Percentile of all weights | Out of memory | 29 ms |
 | Short strings inside the hash table, and slots loaded ahead | 90,000 text groups | 16 M rows/s | 33 M rows/s |
 
 ## The first query
@@ -62,4 +67,5 @@ over 5 M rows, which take 100 ms together when warm:
 
 ## Left open
 
-Several `DISTINCT` calls, or a percentile, over a few groups use one thread per group: 1.3 to 2 s for 12 M rows.
+Grouping into millions of groups costs 250 to 400 ns per row through SQL. A text key is hashed again at every step, even if it
+has few values, and partial states are partitioned once beside the data and again on the gateway.

@@ -30,6 +30,32 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
                 && equalsRange(prefixOffset, other, start, prefixLength);
     }
 
+    /** Keeps the selected rows that equal {@code value}. Most rows are rejected by their first word. */
+    public void filterEqual(byte[] value, BlockSelection selection) {
+        filterNulls(false, selection);
+        int suffixLength = value.length - prefixLength;
+        if (suffixLength < statistics.minimum()
+                || suffixLength > statistics.maximum()
+                || !equalsRange(getPrefixOffset(), value, 0, prefixLength)) {
+            selection.clear();
+            return;
+        }
+        long firstWord = ByteArrays.getPartialLong(value, prefixLength, suffixLength);
+        long wordMask = suffixLength >= Long.BYTES ? -1 : (1L << (suffixLength * Byte.SIZE)) - 1;
+        long suffixesOffset = getPrefixOffset() + prefixLength;
+        int count = selection.getCount();
+        int[] rowIndexes = selection.getRowIndexes();
+        selection.clear();
+        long[] words = selection.getMutableWords();
+        for (int index = 0; index < count; index++) {
+            int rowIndex = rowIndexes[index];
+            if ((data.get(Layouts.LONG, suffixesOffset + getSuffixStart(rowIndex)) & wordMask) == firstWord
+                    && equalsBytes(rowIndex, value, 0, value.length)) {
+                words[rowIndex >>> 6] |= 1L << rowIndex;
+            }
+        }
+    }
+
     private boolean equalsRange(long offset, byte[] other, int start, int length) {
         int index = 0;
         for (; index + Long.BYTES <= length; index += Long.BYTES) {

@@ -8,8 +8,9 @@ import java.lang.foreign.MemorySegment;
 
 /** A column whose rows all have one value, and therefore share one block. */
 public final class ConstantColumn implements EncodedColumn {
+    /** Followed by the padding that a block of strings has. */
     private static final MemorySegment FULL_NULL_BITMAP =
-            Arena.global().allocate(BLOCK_ROW_COUNT / Byte.SIZE).fill((byte) -1);
+            Arena.global().allocate(BLOCK_ROW_COUNT / Byte.SIZE + Long.BYTES).fill((byte) -1);
 
     private final DataType type;
     private final int rowCount;

@@ -1,6 +1,7 @@
 package io.livemirror.core.encoding;
 
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.schema.ColumnSchema;
@@ -93,6 +94,19 @@ class EncodedColumnTest {
                     random,
                     selection -> block.filterByTable(matches, origin, selection),
                     value -> value instanceof Long number && matches[(int) (number - origin)] == 1);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalityKernelMatchesStringComparison(int seed) {
+        Random random = new Random(seed);
+        RandomColumn data = RandomColumn.generate(11 + seed % 3, BLOCK_ROW_COUNT, random);
+        BytesBlock block = (BytesBlock) data.column().getBlock(0);
+        for (int round = 0; round < 10; round++) {
+            String stored = String.valueOf(data.values().get(random.nextInt(BLOCK_ROW_COUNT)));
+            String text = round % 3 == 0 ? stored.substring(0, random.nextInt(stored.length())) : stored;
+            checkFilter(data, random, selection -> block.filterEqual(text.getBytes(UTF_8), selection), text::equals);
         }
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL's type rules for aggregate functions. The arguments of an ordered-set aggregate are the value of its WITHIN
- * GROUP clause followed by its direct arguments. {@code count(*)} has no arguments.
+ * GROUP clause followed by its direct arguments; the planner may append a bigint weight. {@code count(*)} has no arguments.
  */
 public final class AggregateFunctions {
     private AggregateFunctions() {}

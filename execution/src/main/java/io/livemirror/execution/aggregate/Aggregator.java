@@ -3,6 +3,7 @@ package io.livemirror.execution.aggregate;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,16 +54,33 @@ final class Aggregator {
     }
 
     void addRows(Batch input) {
-        applyRows(input, false);
+        applyRows(input, assignGroups(input), false);
     }
 
     /** Undoes {@link #addRows}. If it returns false, the aggregator is invalid. Groups without rows remain. */
     boolean removeRows(Batch input) {
-        return applyRows(input, true);
+        return applyRows(input, assignGroups(input), true);
     }
 
-    private boolean applyRows(Batch input, boolean isRemoval) {
-        int[] allGroupIds = assignGroups(selectColumns(input, groupColumns), input.rowCount());
+    /** Returns a state batch with one group per row of {@code input}, without comparing keys. */
+    static Batch convertToStates(AggregateLayout layout, Batch input) {
+        Aggregator aggregator = new Aggregator(layout);
+        for (Accumulator accumulator : aggregator.accumulators) {
+            accumulator.ensureCapacity(input.rowCount());
+        }
+        aggregator.applyRows(input, Vectors.createRange(0, input.rowCount()), false);
+        List<ColumnVector> columns = new ArrayList<>(List.of(selectColumns(input, aggregator.groupColumns)));
+        for (Accumulator accumulator : aggregator.accumulators) {
+            Collections.addAll(columns, accumulator.writeStates(0, input.rowCount()));
+        }
+        return new Batch(columns.toArray(ColumnVector[]::new), input.rowCount());
+    }
+
+    private int[] assignGroups(Batch input) {
+        return assignGroups(selectColumns(input, groupColumns), input.rowCount());
+    }
+
+    private boolean applyRows(Batch input, int[] allGroupIds, boolean isRemoval) {
         for (int index = 0; index < accumulators.length; index++) {
             Batch arguments = new Batch(selectColumns(input, argumentColumns[index]), input.rowCount());
             int[] groupIds = allGroupIds;

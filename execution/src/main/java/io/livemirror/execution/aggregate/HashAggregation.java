@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parallel aggregation. Each thread aggregates its own rows. Few groups are then merged by one thread. A thread with many
- * groups, or without memory, moves its states to hash partitions, which can spill and are merged in parallel. If a call
+ * groups, or without memory, moves its states to hash partitions, which can spill and are merged in parallel; if its keys seldom repeat, it stops using a table. If a call
  * has no mergeable state, the input rows are partitioned instead.
  */
 final class HashAggregation implements BlockingOperator {
@@ -22,8 +22,8 @@ final class HashAggregation implements BlockingOperator {
     private static final int INITIAL_GROUP_LIMIT = 30_000;
 
     private static final int MAX_GROUP_LIMIT = 64 * INITIAL_GROUP_LIMIT;
-    /** If more of the groups that a thread moves out have been moved out before, its table is too small. */
-    private static final double MAX_REPEATED_FRACTION = 0.2;
+    /** Hashing that removes a smaller fraction of the rows is not worth its cost, if a later step merges them anyway. */
+    private static final double MIN_REDUCTION = 0.25;
 
     private static final int MAX_PRESIZED_GROUP_COUNT = 1 << 17;
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 1 << 14;
@@ -63,6 +63,10 @@ final class HashAggregation implements BlockingOperator {
         if (partitions != null) {
             sinks.forEach(ThreadSink::moveToPartitions);
             PartitionedRows rows = partitions;
+            if (writesStates && rows.estimateRepeatedFraction() < MIN_REDUCTION) {
+                return MorselSource.ofReader(
+                        PartitionedRows.PARTITION_COUNT, (index, sink) -> rows.drainPartition(index, sink::accept));
+            }
             return MorselSource.ofReader(
                     layout.groupColumns().isEmpty() ? 1 : PartitionedRows.PARTITION_COUNT,
                     (partitionIndex, sink) -> aggregatePartition(rows, partitionIndex, sink::accept));
@@ -145,7 +149,8 @@ final class HashAggregation implements BlockingOperator {
     /** One thread's table, and its buffers for the partitions. */
     private final class ThreadSink implements BatchSink {
         private Aggregator aggregator = new Aggregator(layout);
-        private final RepetitionSample sample = new RepetitionSample();
+        private long tableRowCount;
+        private boolean bypassesTable;
         private int groupLimit = INITIAL_GROUP_LIMIT;
         private @Nullable MemoryReservation reservation;
         private PartitionedRows.@Nullable Writer writer;
@@ -156,6 +161,12 @@ final class HashAggregation implements BlockingOperator {
                 getWriter().appendRows(batch);
                 return;
             }
+            if (bypassesTable) {
+                getWriter().appendRows(readsStates ? batch : Aggregator.convertToStates(layout, batch));
+                bypassesTable = !tryGrowLimit();
+                return;
+            }
+            tableRowCount += batch.rowCount();
             if (readsStates) {
                 aggregator.mergeStates(batch);
             } else {
@@ -167,12 +178,20 @@ final class HashAggregation implements BlockingOperator {
             if (!tryReserve()) {
                 moveToPartitions();
             } else if (aggregator.getGroupCount() > groupLimit) {
+                boolean isIneffective = aggregator.getGroupCount() > (1 - MIN_REDUCTION) * (double) tableRowCount;
                 moveStates();
-                if (sample.takeRepeatedFraction() > MAX_REPEATED_FRACTION) {
-                    groupLimit = Math.min(4 * groupLimit, MAX_GROUP_LIMIT);
+                bypassesTable = !tryGrowLimit() && isIneffective;
+                aggregator = new Aggregator(layout, bypassesTable ? 0 : INITIAL_GROUP_LIMIT + Batch.TARGET_ROW_COUNT);
+                if (bypassesTable) {
+                    moveToPartitions();
                 }
-                aggregator = new Aggregator(layout, INITIAL_GROUP_LIMIT + Batch.TARGET_ROW_COUNT);
             }
+        }
+
+        private boolean tryGrowLimit() {
+            boolean grows = groupLimit < MAX_GROUP_LIMIT && getWriter().estimateRepeatedFraction() > MIN_REDUCTION;
+            groupLimit *= grows ? 4 : 1;
+            return grows;
         }
 
         @Override
@@ -201,10 +220,8 @@ final class HashAggregation implements BlockingOperator {
         }
 
         private void moveStates() {
-            aggregator.writeOutput(true, states -> {
-                getWriter().appendRows(states);
-                getWriter().sampleLastRows(states.rowCount(), sample);
-            });
+            aggregator.writeOutput(true, getWriter()::appendRows);
+            tableRowCount = 0;
         }
 
         void moveToPartitions() {

@@ -27,6 +27,7 @@ final class PartitionedRows implements AutoCloseable {
     private final OperatorContext context;
     private final MemoryReservation reservation;
     private final List<List<Chunk>> partitions = new ArrayList<>();
+    private final KeySample sample = new KeySample();
     private @Nullable SpillFile spillFile;
 
     private record Chunk(Supplier<Batch> rows, int rowCount, long byteCount, boolean isInMemory) {}
@@ -41,6 +42,11 @@ final class PartitionedRows implements AutoCloseable {
         for (int index = 0; index < PARTITION_COUNT; index++) {
             partitions.add(new ArrayList<>());
         }
+    }
+
+    /** Returns the approximate fraction of the rows whose key an earlier row has. */
+    double estimateRepeatedFraction() {
+        return sample.estimateRepeatedFraction();
     }
 
     int getLevel() {
@@ -138,6 +144,7 @@ final class PartitionedRows implements AutoCloseable {
                 return ValueOrder.toKeyVector(types.get(column), batch.columns()[column], rowCount);
             });
             KeyHashes.hashRows(keys, rowCount, hashes);
+            sample.addRows(hashes, rowCount);
             int[] ends = new int[PARTITION_COUNT + 1];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 ends[getPartition(rowIndex) + 1]++;
@@ -154,13 +161,6 @@ final class PartitionedRows implements AutoCloseable {
                     appendToPartition(index, batch, start, ends[index] - start);
                 }
                 start = ends[index];
-            }
-        }
-
-        /** Passes the key hashes of the last {@code rowCount} appended rows to {@code sample}. */
-        void sampleLastRows(int rowCount, RepetitionSample sample) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                sample.offerHash(hashes[rowIndex]);
             }
         }
 
@@ -181,6 +181,10 @@ final class PartitionedRows implements AutoCloseable {
             }
             builder.appendSelected(batch, sortedRows, start, count);
             builders[partitionIndex] = builder;
+        }
+
+        double estimateRepeatedFraction() {
+            return sample.estimateRepeatedFraction();
         }
 
         void flushBuffers() {

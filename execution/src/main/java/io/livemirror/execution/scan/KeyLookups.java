@@ -68,7 +68,8 @@ final class KeyLookups {
         return values;
     }
 
-    private static byte @Nullable [] findEqualBytes(Expression predicate, int column, DataType type) {
+    /** Returns the constant that {@code predicate} requires {@code column} to equal byte for byte, or null. */
+    static byte @Nullable [] findEqualBytes(Expression predicate, int column, DataType type) {
         boolean isComparedByBytes = switch (type.kind()) {
             case TEXT, VARCHAR, UUID, BYTEA -> true;
             default -> false;

@@ -1,6 +1,7 @@
 package io.livemirror.execution.scan;
 
 import io.livemirror.core.encoding.BlockSelection;
+import io.livemirror.core.encoding.BytesBlock;
 import io.livemirror.core.encoding.ColumnBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.Dictionary;
@@ -34,6 +35,7 @@ final class PredicateFilter {
     private final int[] columnIndexes;
     private final List<DataType> types;
     private final Evaluator evaluator;
+    private final byte @Nullable [] equalBytes;
     private final VectorBuffer[] buffers;
 
     private int[] positions = {};
@@ -62,6 +64,7 @@ final class PredicateFilter {
         evaluator = ExpressionCompiler.compile(
                 Expressions.remapColumns(predicate, column -> Arrays.binarySearch(indexes, column)), context);
         buffers = types.stream().map(VectorBuffer::new).toArray(VectorBuffer[]::new);
+        equalBytes = indexes.length == 1 ? KeyLookups.findEqualBytes(predicate, indexes[0], types.getFirst()) : null;
         usesTables = indexes.length == 1
                 && !types.getFirst().kind().isFloatingPoint()
                 && !ExpressionProperties.isVolatile(predicate);
@@ -72,13 +75,17 @@ final class PredicateFilter {
         return usesTables;
     }
 
-    /** Filters a block by table lookup, which never fails. Returns false, with no effect, if there is no table. */
+    /** Filters a block without decoding it, which never fails. Returns false, with no effect, if that is impossible. */
     boolean tryFilterEncoded(EncodedColumn[] columns, int blockIndex, BlockSelection selection) {
         if (!usesTables) {
             return false;
         }
         EncodedColumn column = columns[columnIndexes[0]];
         ColumnBlock block = column.getBlock(blockIndex);
+        if (equalBytes != null && block instanceof BytesBlock strings) {
+            strings.filterEqual(equalBytes, selection);
+            return true;
+        }
         if (block instanceof DictionaryBlock coded) {
             return applyTable(findDictionaryTable(coded.dictionary()), coded.codes(), selection);
         }

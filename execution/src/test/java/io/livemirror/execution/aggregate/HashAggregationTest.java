@@ -133,6 +133,7 @@ class HashAggregationTest {
         "100000, 1, 1, false, false",
         "50000, 92233720368547, 5, false, false",
         "100000, 1000003, 1000, false, true",
+        "9000000, 1000003, 1000, false, false",
         "30, 1, 3, true, false",
         "20000, 7, 2, true, true"
     })

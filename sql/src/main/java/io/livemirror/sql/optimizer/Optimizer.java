@@ -17,6 +17,7 @@ public final class Optimizer {
         plan = new Decorrelator(allocator).decorrelatePlan(plan);
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
         plan = new DistinctAggregateRewriter(allocator).rewritePlan(ColumnPruner.prunePlan(plan, outputs));
+        plan = new OrderedSetRewriter(allocator).rewritePlan(plan);
         CardinalityEstimator estimator = new CardinalityEstimator();
         EagerAggregation aggregation = new EagerAggregation(allocator, estimator);
         plan = new JoinReorderer(estimator)
