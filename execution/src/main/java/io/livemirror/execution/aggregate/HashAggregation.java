@@ -26,7 +26,7 @@ final class HashAggregation implements BlockingOperator {
     private static final double MIN_REDUCTION = 0.25;
 
     private static final int MAX_PRESIZED_GROUP_COUNT = 1 << 17;
-    private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 1 << 14;
+    private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 20_000;
     /** Smaller tables are not reserved, so that they need no atomic operation and never have to spill. */
     private static final int MIN_RESERVED_BYTES = 1 << 17;
     /** The memory of a table, relative to the bytes of its rows if all keys are distinct. */
@@ -59,10 +59,14 @@ final class HashAggregation implements BlockingOperator {
     }
 
     @Override
-    public synchronized MorselSource finishInput() {
-        if (partitions != null) {
-            sinks.forEach(ThreadSink::moveToPartitions);
-            PartitionedRows rows = partitions;
+    public MorselSource finishInput() {
+        int mergedGroupCount = 0;
+        for (int index = 1; index < sinks.size(); index++) {
+            mergedGroupCount += sinks.get(index).aggregator.getGroupCount();
+        }
+        if (partitions != null || mergedGroupCount > MAX_SERIAL_MERGE_GROUP_COUNT) {
+            context.runInParallel(sinks.size(), index -> sinks.get(index).moveToPartitions());
+            PartitionedRows rows = getPartitions();
             if (writesStates && rows.estimateRepeatedFraction() < MIN_REDUCTION) {
                 return MorselSource.ofReader(
                         PartitionedRows.PARTITION_COUNT, (index, sink) -> rows.drainPartition(index, sink::accept));
@@ -79,10 +83,6 @@ final class HashAggregation implements BlockingOperator {
         return MorselSource.ofReader(
                 merged.getOutputBatchCount(),
                 (batchIndex, sink) -> sink.accept(merged.readOutput(batchIndex, writesStates)));
-    }
-
-    private synchronized boolean hasSeveralSinks() {
-        return sinks.size() > 1;
     }
 
     private synchronized PartitionedRows getPartitions() {
@@ -196,7 +196,7 @@ final class HashAggregation implements BlockingOperator {
 
         @Override
         public void finish() {
-            if (writer != null || (aggregator.getGroupCount() > MAX_SERIAL_MERGE_GROUP_COUNT && hasSeveralSinks())) {
+            if (writer != null) {
                 moveToPartitions();
             }
         }
