@@ -108,6 +108,21 @@ public final class AppendableColumn implements EncodedColumn {
         }
     }
 
+    /**
+     * Loads what the next append to each of {@code columns} needs, in loops whose cache misses overlap. The caller must
+     * store the meaningless result, or the compiler removes the loads.
+     */
+    public static long prefetchTails(AppendableColumn[] columns) {
+        long bits = 0;
+        for (AppendableColumn column : columns) {
+            bits += column.generation.tailMinimum + column.tail.getRowCount();
+        }
+        for (AppendableColumn column : columns) {
+            bits += column.tail.touchEnd();
+        }
+        return bits;
+    }
+
     private static ColumnStatistics computeStatistics(ColumnVector vector, int from, int to) {
         return vector instanceof LongVector longs
                 ? BlockEncoder.computeStatistics(longs.values(), longs.nulls(), from, to)

@@ -65,6 +65,17 @@ public final class VectorBuffer {
         return dataSize;
     }
 
+    /** Returns a meaningless value that depends on the memory that the next append writes first. */
+    long touchEnd() {
+        long bits = rowCount < nulls.length && nulls[rowCount] ? 1 : 0;
+        if (holdsLongs) {
+            return rowCount < longs.length ? bits + longs[rowCount] : bits;
+        }
+        return rowCount < starts.length && dataSize < data.length
+                ? bits + starts[rowCount] + lengths[rowCount] + data[dataSize]
+                : bits;
+    }
+
     /** Returns a number that changes whenever an earlier result of {@link #toVector} stops seeing the appended rows. */
     int getArrayVersion() {
         return arrayVersion;

@@ -8,6 +8,7 @@ import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,21 +80,36 @@ public final class IndexRun implements AutoCloseable {
         return partitions;
     }
 
-    boolean isInBounds(long code) {
-        return code >= minCode && code <= maxCode;
+    /** Stores those of the first {@code count} of {@code indexes} whose codes are in bounds, and returns how many. */
+    int selectInBounds(long[] codes, int[] indexes, int count, int[] selected) {
+        int selectedCount = 0;
+        for (int index = 0; index < count; index++) {
+            long code = codes[indexes[index]];
+            selected[selectedCount] = indexes[index];
+            selectedCount += 1 + (computeLessMask(code, minCode) | computeLessMask(maxCode, code));
+        }
+        return selectedCount;
     }
 
-    /** Returns the index of the first partition whose codes reach {@code code}, which is in bounds. */
-    int findPartitionIndex(long code) {
-        int low = 0;
+    /**
+     * Stores, for each selected code, the index of the first partition whose codes reach it. The searches advance
+     * together, so that none waits for its own previous load.
+     */
+    void findPartitionIndexes(long[] codes, int[] selected, int count, int[] partitionIndexes) {
+        Arrays.fill(partitionIndexes, 0, count, 0);
         for (int length = partitions.length; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
-            long pivot = summaries[(low + half - 1) * LONGS_PER_SUMMARY];
-            long difference = pivot - code;
-            // The sign of pivot - code, corrected for overflow, without a branch to mispredict.
-            low += half & (int) ((difference ^ ((pivot ^ code) & (difference ^ pivot))) >> 63);
+            for (int index = 0; index < count; index++) {
+                long pivot = summaries[(partitionIndexes[index] + half - 1) * LONGS_PER_SUMMARY];
+                partitionIndexes[index] += half & computeLessMask(pivot, codes[selected[index]]);
+            }
         }
-        return low;
+    }
+
+    /** Returns -1 if {@code left < right} and 0 otherwise, without a branch to mispredict. */
+    private static int computeLessMask(long left, long right) {
+        long difference = left - right;
+        return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >> 63);
     }
 
     /** Returns whether a partition exists and starts at or before {@code code}. */

@@ -92,12 +92,10 @@ final class RunPartition {
     /** Returns the index of the first entry from {@code start} to {@code end} whose offset is at least {@code codeOffset}. */
     int findFirstEntry(int start, int end, long codeOffset) {
         int low = start;
-        int high = end;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            boolean isBelow = readCodeOffset(middle) < codeOffset;
-            low = isBelow ? middle + 1 : low;
-            high = isBelow ? high : middle;
+        for (int length = end - start + 1; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            // Offsets have at most 63 bits, so the sign of their difference selects the half without a branch.
+            low += half & (int) ((readCodeOffset(low + half - 1) - codeOffset) >> 63);
         }
         return low;
     }

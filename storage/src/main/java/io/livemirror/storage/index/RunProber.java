@@ -25,6 +25,8 @@ public final class RunProber {
     private long[] addresses = new long[64];
     private long[] values = new long[64];
     private int[] bucketBounds = new int[64];
+    private int[] selected = {};
+    private int[] partitionIndexes = {};
     private int candidateCount;
     private int slowBatchCount;
     private int readAheadBatchCount;
@@ -46,29 +48,36 @@ public final class RunProber {
         for (int index = 0; index < candidateCount; index++) {
             int bounds = (int) values[index];
             bucketBounds[index] = bounds;
-            addresses[index] =
-                    getPartition(runs, index).getEntryAddress(((bounds & 0xFFFF) + (bounds >>> Short.SIZE)) >>> 1);
+            addresses[index] = getPartition(runs, index).getEntryAddress(bounds & 0xFFFF);
         }
         readAddresses();
+        // The end of a bucket is often in the next cache line.
+        for (int index = 0; index < candidateCount; index++) {
+            values[index] =
+                    NativeMemory.getLong(getPartition(runs, index).getEntryAddress(bucketBounds[index] >>> Short.SIZE));
+        }
         updateReadAhead(System.nanoTime() - startNanos);
         collectMatches(runs, codes, matches);
     }
 
     private void collectCandidates(IndexRun[] runs, long[] codes, int[] indexes, int count) {
         candidateCount = 0;
+        if (selected.length < count) {
+            selected = new int[count];
+            partitionIndexes = new int[count];
+        }
         for (int runIndex = 0; runIndex < runs.length; runIndex++) {
             IndexRun run = runs[runIndex];
-            for (int index = 0; index < count; index++) {
-                long code = codes[indexes[index]];
-                if (!run.isInBounds(code)) {
-                    continue;
-                }
+            int selectedCount = run.selectInBounds(codes, indexes, count, selected);
+            run.findPartitionIndexes(codes, selected, selectedCount, partitionIndexes);
+            for (int index = 0; index < selectedCount; index++) {
+                long code = codes[selected[index]];
                 // Entries with one code can continue in the next partition.
-                for (int partitionIndex = run.findPartitionIndex(code);
+                for (int partitionIndex = partitionIndexes[index];
                         run.startsAtOrBefore(partitionIndex, code);
                         partitionIndex++) {
                     long address = run.getFilterWordAddress(partitionIndex, CodeHashes.computeHash(code));
-                    addCandidate((long) runIndex << Integer.SIZE | partitionIndex, indexes[index], address);
+                    addCandidate((long) runIndex << Integer.SIZE | partitionIndex, selected[index], address);
                 }
             }
         }

@@ -30,6 +30,9 @@ public final class WriteBuffer extends RowData {
     private long byteSize;
     private int rowCount;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads of a prefetch.
+    private long prefetchedBits;
+
     public WriteBuffer(TableSchema schema, MemoryAccount account) {
         this.schema = schema;
         this.account = account;
@@ -41,6 +44,7 @@ public final class WriteBuffer extends RowData {
 
     /** Appends {@code count} rows, taking those of each column from its vector at its offset. */
     public void appendRows(ColumnVector[] vectors, int[] offsets, int count) {
+        prefetchedBits = AppendableColumn.prefetchTails(columns);
         long totalBytes = 0;
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             columns[columnIndex].append(vectors[columnIndex], offsets[columnIndex], count);
