@@ -131,7 +131,7 @@ final class QueryStructureGenerator {
                             List.of(alias),
                             List.of())
                     : new From(
-                            choose("a", "a", "b", "b", "c", "c", "empty") + " " + alias,
+                            choose("a", "a", "b", "b", "c", "c", "large", "empty") + " " + alias,
                             List.of(alias),
                             List.of(alias));
         }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueryStructureTest {
     private static final long SEED = Long.getLong("queries.seed", 1);
     private static final int QUERY_COUNT = Integer.getInteger("queries.count", 600);
-    private static final Map<String, Integer> ROW_COUNTS = Map.of("a", 14, "b", 9, "c", 5, "empty", 0);
+    private static final Map<String, Integer> ROW_COUNTS = Map.of("a", 14, "b", 9, "c", 5, "large", 60, "empty", 0);
 
     @ParameterizedTest
     @CsvSource({"1, 1", "3, 3"})

@@ -29,7 +29,7 @@ class TpchTest {
     @CsvSource({"1, 1", "3, 4"})
     void matchesPostgresBeforeAndAfterChanges(int nodeCount, int sourceCount) throws Exception {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
-            TpchLoader.loadCluster(DATA, databases.livemirror, databases.client, sourceCount);
+            TpchLoader.loadCluster(DATA, databases.livemirror, databases.client, sourceCount, System.out);
             loadPostgres(databases.postgres);
             compareQueries(databases);
             databases.applyChanges(
@@ -81,8 +81,8 @@ class TpchTest {
     private static void loadPostgres(Connection postgres) throws IOException, SQLException {
         for (String tableName : TpchData.TABLE_NAMES) {
             Sql.execute(postgres, TpchData.formatKeyedDefinition(tableName));
-            for (List<List<Object>> chunk : DATA.generateChunks(tableName).toList()) {
-                String text = chunk.stream()
+            for (int index = 0; index < DATA.getChunkCount(tableName); index++) {
+                String text = DATA.generateChunk(tableName, index).stream()
                         .map(row -> row.stream().map(Object::toString).collect(Collectors.joining("\t", "", "\n")))
                         .collect(Collectors.joining());
                 postgres.unwrap(PGConnection.class)

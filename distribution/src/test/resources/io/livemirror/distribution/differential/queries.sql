@@ -118,6 +118,11 @@ SELECT k, string_agg(x::text, ',' ORDER BY id DESC), array_agg(DISTINCT y), bool
 SELECT array_agg(id), string_agg(id::text, '') FROM (SELECT id FROM a ORDER BY id DESC) t
 SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY x), percentile_disc(0.5) WITHIN GROUP (ORDER BY y DESC), mode() WITHIN GROUP (ORDER BY k) FROM a
 SELECT '{}'::json GROUP BY 1
+SELECT c.y, count(l.id), sum(l.y), avg(l.y), min(l.id) FROM c LEFT JOIN large l ON l.x = c.x GROUP BY 1
+SELECT c.y, count(*), count(coalesce(l.y, 0)) FROM c LEFT JOIN large l ON l.x = c.x GROUP BY 1
+SELECT c.y, count(*), avg(l.y), max(l.id) FROM large l LEFT JOIN c ON l.x = c.x AND l.x > c.k GROUP BY 1
+SELECT count(*), sum(l.y), avg(l.y) FROM large l JOIN empty e ON l.x = e.x
+SELECT id, x NOT IN (SELECT y FROM large), EXISTS (SELECT FROM large l WHERE l.x = c.y) FROM c
 
 -- Windows
 SELECT id, row_number() OVER w, lag(x) OVER w, lead(x, 2, -1) OVER w, ntile(3) OVER w, sum(x) OVER (w ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM a WINDOW w AS (PARTITION BY k % 2 ORDER BY id)
@@ -174,6 +179,7 @@ WITH t AS (SELECT 1), t AS (SELECT 2) SELECT 1
 SELECT * FROM generate_series(1, 3) -- ordered
 SELECT g, n FROM generate_series(5, 1, -2) WITH ORDINALITY t (g, n) -- ordered
 SELECT g FROM generate_series(1, 2) g
+SELECT g, (SELECT count(*) FROM large WHERE x = g) FROM generate_series(6, 0, -1) g -- ordered
 SELECT id, g FROM c, generate_series(1, c.x) g
 SELECT id, g FROM c LEFT JOIN generate_series(1, c.x) g ON g > 2
 SELECT * FROM unnest(ARRAY[1, 2, 3], ARRAY['a']) WITH ORDINALITY -- ordered

@@ -8,11 +8,15 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
+import io.livemirror.sql.logical.LogicalOperator.Filter;
+import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.OrderKey;
 import java.util.ArrayList;
@@ -67,6 +71,10 @@ final class SelectBinder {
             addFilter(having);
         }
         materializeValues(keepsUnknown && !select.distinct());
+        if (orderKeys.isEmpty() && !select.distinct() && distinctKeys.isEmpty() && addsOnlySubqueries(calls.input)) {
+            // PostgreSQL keeps the order of a sorted subquery or a series, which the joins of subqueries would lose.
+            orderKeys = calls.input.findOrdering();
+        }
         addDistinctAndSort();
         return new BoundQuery(plan, outputs);
     }
@@ -101,6 +109,22 @@ final class SelectBinder {
     private void addFilter(Expression predicate) {
         List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
         plan = context.pendingOperators.attachOperators(plan, conjuncts).addFilter(conjuncts);
+    }
+
+    /** Returns whether the plan joins subqueries to {@code input}, and otherwise only filters it and adds columns. */
+    private boolean addsOnlySubqueries(LogicalNode input) {
+        boolean hasSubquery = false;
+        for (LogicalNode node = plan; !node.equals(input); node = node.getInput()) {
+            switch (node.getOperator()) {
+                case Join join
+                when join.type() == JoinType.SINGLE || join.type() == JoinType.MARK -> hasSubquery = true;
+                case Filter _, Compute _ -> {}
+                default -> {
+                    return false;
+                }
+            }
+        }
+        return hasSubquery;
     }
 
     private void mapValues(UnaryOperator<Expression> mapper) {

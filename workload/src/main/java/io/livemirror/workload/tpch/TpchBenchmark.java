@@ -39,8 +39,8 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
         try (Connection connection = endpoints.openConnection(0, QUERY_TIMEOUT);
                 IngestClient client = new IngestClient(ClientOptions.forServers(endpoints.ingestAddresses())
                         .withCredentials("livemirror", System.getenv("LIVEMIRROR_PASSWORD")))) {
-            progress.printf("Loading scale factor %s into Livemirror%n", data.scaleFactor());
-            TpchLoader.loadCluster(data, connection, client, sourceCount);
+
+            TpchLoader.loadCluster(data, connection, client, sourceCount, progress);
             ResultReader.executeStatements(connection, List.of("SET aggregate_cache = off"));
             return measureQueries(connection);
         }
@@ -49,8 +49,8 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
     public List<Measurement> measureDuckDb() throws IOException, SQLException {
         try (DuckDbPeer peer = new DuckDbPeer();
                 Connection connection = peer.openConnection()) {
-            progress.printf("Loading scale factor %s into DuckDB%n", data.scaleFactor());
-            TpchLoader.loadDuckDb(data, connection);
+
+            TpchLoader.loadDuckDb(data, peer, progress);
             return measureQueries(connection);
         }
     }
@@ -93,7 +93,12 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
                 long startNanos = System.nanoTime();
                 answers.add(ResultReader.queryRows(connection, sql));
                 milliseconds[index][Math.max(pass, 0)] = (System.nanoTime() - startNanos) / 1e6;
+                progress.printf(
+                        "%s%.0f",
+                        index == 0 ? (pass < 0 ? "Warm-up" : "Run") + " times in ms: " : " ",
+                        milliseconds[index][Math.max(pass, 0)]);
             }
+            progress.println();
         }
         return IntStream.range(0, TpchQueries.QUERY_COUNT)
                 .mapToObj(index -> new Measurement(

@@ -8,9 +8,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The TPC-H tables at one scale factor. Each table's shard key is the first column of its primary key. */
 public record TpchData(double scaleFactor) {
@@ -42,18 +39,15 @@ public record TpchData(double scaleFactor) {
         };
     }
 
-    /**
-     * Generates a table's rows in key order, on all cores. A value is a String, a Long key, an Integer, a LocalDate or a
-     * BigDecimal.
-     */
-    public Stream<List<List<Object>>> generateChunks(String tableName) {
+    /** Returns the number of consecutive key ranges in which a table is generated. */
+    public int getChunkCount(String tableName) {
         boolean hasFixedSize = tableName.equals("nation") || tableName.equals("region");
-        int chunkCount = hasFixedSize ? 1 : (int) Math.ceil(scaleFactor * CHUNKS_PER_SCALE_FACTOR);
-        return IntStream.rangeClosed(1, chunkCount)
-                .boxed()
-                .gather(Gatherers.mapConcurrent(
-                        Runtime.getRuntime().availableProcessors(),
-                        chunkNumber -> generateChunk(TpchTable.getTable(tableName), chunkNumber, chunkCount)));
+        return hasFixedSize ? 1 : (int) Math.ceil(scaleFactor * CHUNKS_PER_SCALE_FACTOR);
+    }
+
+    /** Generates one key range. A value is a String, a Long key, an Integer, a LocalDate or a BigDecimal. */
+    public List<List<Object>> generateChunk(String tableName, int chunkIndex) {
+        return generateChunk(TpchTable.getTable(tableName), chunkIndex + 1, getChunkCount(tableName));
     }
 
     private <E extends TpchEntity> List<List<Object>> generateChunk(

@@ -4,10 +4,13 @@ import io.livemirror.client.IngestClient;
 import io.livemirror.client.SourceWriter;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.model.Hashing;
 import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.peer.DuckDbPeer;
+import java.io.PrintStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -16,15 +19,19 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
 /** Creates the TPC-H tables and loads their rows. */
 public final class TpchLoader {
     private static final Duration SAVE_TIMEOUT = Duration.ofMinutes(10);
+    private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
     private TpchLoader() {}
 
@@ -38,7 +45,8 @@ public final class TpchLoader {
     }
 
     /** Loads an empty cluster through the change log, and makes {@code connection} wait for a snapshot with all rows. */
-    public static void loadCluster(TpchData data, Connection connection, IngestClient client, int sourceCount)
+    public static void loadCluster(
+            TpchData data, Connection connection, IngestClient client, int sourceCount, PrintStream progress)
             throws SQLException {
         ResultReader.executeStatements(
                 connection,
@@ -56,30 +64,38 @@ public final class TpchLoader {
                 .toList();
         long sequence = 0;
         for (String tableName : TpchData.TABLE_NAMES) {
-            ChangeRow row = new ChangeRow(client.getTable(tableName));
-            for (Iterator<List<List<Object>>> chunks =
-                            data.generateChunks(tableName).iterator();
-                    chunks.hasNext(); ) {
-                writeChunk(writers, ++sequence, row, chunks.next());
+            long startNanos = System.nanoTime();
+            TableSchema table = client.getTable(tableName);
+            // Chunks are generated on all cores and arrive in key order.
+            Iterator<List<List<ChangeRow>>> chunks = IntStream.range(0, data.getChunkCount(tableName))
+                    .boxed()
+                    .gather(Gatherers.mapConcurrent(
+                            THREAD_COUNT,
+                            index -> partitionRows(table, data.generateChunk(tableName, index), sourceCount)))
+                    .iterator();
+            while (chunks.hasNext()) {
+                writeTransactions(writers, ++sequence, chunks.next());
             }
+            reportTable(progress, "Livemirror", tableName, startNanos);
         }
-        Instant end = Instant.now();
+        Instant end = Instant.now().truncatedTo(ChronoUnit.MICROS);
+        writers.forEach(writer -> writer.heartbeat(Timestamps.toMicros(end)));
         for (SourceWriter writer : writers) {
-            writer.heartbeat(Timestamps.toMicros(end));
             if (!writer.awaitSaved(SAVE_TIMEOUT)) {
                 throw new LivemirrorException(
                         SqlState.CONNECTION_FAILURE, "the TPC-H rows were not saved within " + SAVE_TIMEOUT);
             }
             writer.close();
         }
-        ResultReader.executeStatements(
-                connection, List.of("SET min_snapshot_timestamp = '" + end.truncatedTo(ChronoUnit.MICROS) + "'"));
+        ResultReader.executeStatements(connection, List.of("SET min_snapshot_timestamp = '" + end + "'"));
     }
 
-    private static void writeChunk(List<SourceWriter> writers, long sequence, ChangeRow row, List<List<Object>> chunk) {
-        long timestampMicros = Timestamps.toMicros(Instant.now());
-        writers.forEach(writer -> writer.beginTransaction(sequence, timestampMicros));
+    private static List<List<ChangeRow>> partitionRows(TableSchema table, List<List<Object>> chunk, int sourceCount) {
+        List<List<ChangeRow>> rowsBySource = Stream.<List<ChangeRow>>generate(ArrayList::new)
+                .limit(sourceCount)
+                .toList();
         for (List<Object> values : chunk) {
+            ChangeRow row = new ChangeRow(table);
             for (int index = 0; index < values.size(); index++) {
                 switch (values.get(index)) {
                     case BigDecimal number ->
@@ -91,30 +107,62 @@ public final class TpchLoader {
                     case Object text -> row.setBytes(index, text.toString().getBytes(StandardCharsets.UTF_8));
                 }
             }
-            writers.get(findSourceIndex((Long) values.getFirst(), writers.size()))
-                    .insert(row);
+            rowsBySource
+                    .get(findSourceIndex((Long) values.getFirst(), sourceCount))
+                    .add(row);
         }
-        for (SourceWriter writer : writers) {
+        return rowsBySource;
+    }
+
+    private static void writeTransactions(
+            List<SourceWriter> writers, long sequence, List<List<ChangeRow>> rowsBySource) {
+        long timestampMicros = Timestamps.toMicros(Instant.now());
+        IntStream.range(0, writers.size()).parallel().forEach(index -> {
+            SourceWriter writer = writers.get(index);
+            writer.beginTransaction(sequence, timestampMicros);
+            rowsBySource.get(index).forEach(writer::insert);
             writer.commit();
             writer.heartbeat(timestampMicros);
+        });
+    }
+
+    /** Each thread appends one contiguous key range, so that DuckDB's row groups are ordered as a serial load's are. */
+    static void loadDuckDb(TpchData data, DuckDbPeer database, PrintStream progress) throws SQLException {
+        try (Connection connection = database.openConnection()) {
+            for (String tableName : TpchData.TABLE_NAMES) {
+                long startNanos = System.nanoTime();
+                ResultReader.executeStatements(connection, List.of(TpchData.formatDefinition(tableName)));
+                int chunkCount = data.getChunkCount(tableName);
+                IntStream.range(0, THREAD_COUNT)
+                        .parallel()
+                        .forEach(range -> appendChunks(
+                                data,
+                                database,
+                                tableName,
+                                chunkCount * range / THREAD_COUNT,
+                                chunkCount * (range + 1) / THREAD_COUNT));
+                reportTable(progress, "DuckDB", tableName, startNanos);
+            }
+            ResultReader.executeStatements(connection, List.of("CHECKPOINT"));
         }
     }
 
-    static void loadDuckDb(TpchData data, Connection connection) throws SQLException {
-        for (String tableName : TpchData.TABLE_NAMES) {
-            ResultReader.executeStatements(connection, List.of(TpchData.formatDefinition(tableName)));
-            try (DuckDBAppender appender =
-                    connection.unwrap(DuckDBConnection.class).createAppender(tableName)) {
-                for (Iterator<List<List<Object>>> chunks =
-                                data.generateChunks(tableName).iterator();
-                        chunks.hasNext(); ) {
-                    for (List<Object> values : chunks.next()) {
-                        appendRow(appender, values);
-                    }
+    private static void appendChunks(
+            TpchData data, DuckDbPeer database, String tableName, int startIndex, int endIndex) {
+        try (Connection connection = database.openConnection();
+                DuckDBAppender appender =
+                        connection.unwrap(DuckDBConnection.class).createAppender(tableName)) {
+            for (int index = startIndex; index < endIndex; index++) {
+                for (List<Object> values : data.generateChunk(tableName, index)) {
+                    appendRow(appender, values);
                 }
             }
+        } catch (SQLException exception) {
+            throw new LivemirrorException(
+                    SqlState.SYSTEM_ERROR,
+                    "cannot load " + tableName + " into DuckDB: " + exception.getMessage(),
+                    exception);
         }
-        ResultReader.executeStatements(connection, List.of("CHECKPOINT"));
     }
 
     private static void appendRow(DuckDBAppender appender, List<Object> values) throws SQLException {
@@ -129,5 +177,9 @@ public final class TpchLoader {
             }
         }
         appender.endRow();
+    }
+
+    private static void reportTable(PrintStream progress, String systemName, String tableName, long startNanos) {
+        progress.printf("Loaded %s into %s in %.1f s%n", tableName, systemName, (System.nanoTime() - startNanos) / 1e9);
     }
 }
