@@ -13,6 +13,7 @@ SELECT 'abc' LIKE 'a%', 'a%' LIKE 'a!%' ESCAPE '!', 'ABC' NOT ILIKE 'a_c', 'abc'
 SELECT make_interval(days => 2, hours => 3), make_interval(1, 2)
 SELECT 'a'::"char", 'a'::pg_catalog.char, pg_typeof('a'::"char")::text, pg_typeof('a'::char)::text
 SELECT 1 one, 2 AS from, 3 name, 4 value, 5 "select"
+SELECT id FROM a WHERE x / 0 BETWEEN x AND NULL OR NULL IN (x, y / 0) OR id = 1
 SELECT 1 < 2 < 3
 SELECT 1 +
 SELECT 'unterminated'::

@@ -1,5 +1,6 @@
 package io.livemirror.sql.optimizer;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.Expression;
@@ -56,7 +57,24 @@ final class ExpressionSimplifier {
     }
 
     static List<Expression> simplifyConjuncts(List<Expression> conjuncts) {
-        return Expressions.splitConjuncts(simplifyExpression(Expressions.combineConjuncts(conjuncts)));
+        return Expressions.splitConjuncts(
+                replaceNullConditions(simplifyExpression(Expressions.combineConjuncts(conjuncts))));
+    }
+
+    /** A filter treats null as false, so the conjuncts beside a null need not be evaluated. */
+    private static Expression replaceNullConditions(Expression predicate) {
+        return switch (predicate) {
+            case Literal literal when literal.isNull() -> Literal.FALSE;
+            case And and ->
+                createAnd(and.operands().stream()
+                        .map(ExpressionSimplifier::replaceNullConditions)
+                        .toList());
+            case Or or ->
+                createOr(or.operands().stream()
+                        .map(ExpressionSimplifier::replaceNullConditions)
+                        .toList());
+            default -> predicate;
+        };
     }
 
     private static Expression simplifyOperands(Expression expression) {
@@ -71,6 +89,9 @@ final class ExpressionSimplifier {
                     case And and -> createAnd(and.operands());
                     case Or or -> createOr(or.operands());
                     case Comparison comparison -> simplifyComparison(comparison);
+                    case InList inList
+                    when inList.operand() instanceof Literal operand && operand.isNull() ->
+                        Literal.ofNull(DataType.BOOLEAN);
                     case InList inList
                     when inList.values().size() == 1 ->
                         simplifyComparison(new Comparison(

@@ -169,10 +169,12 @@ public final class TpchLoader {
         appender.beginRow();
         for (Object value : values) {
             switch (value) {
-                case BigDecimal number -> appender.append(number);
+                case BigDecimal number ->
+                    appender.appendDecimal(
+                            number.movePointRight(TpchData.NUMERIC_SCALE).longValue());
                 case Long number -> appender.append(number.longValue());
                 case Integer number -> appender.append(number.intValue());
-                case LocalDate date -> appender.append(date);
+                case LocalDate date -> appender.appendEpochDays((int) date.toEpochDay());
                 default -> appender.append(value.toString());
             }
         }
