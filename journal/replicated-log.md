@@ -66,3 +66,20 @@ the member that does not serve, which cannot write the checkpoint that frees the
 A work-stealing pool woke a thread for almost every batch and moved sources between cores. `AffinityPool` keeps a source
 on one thread and packs sources onto few threads, until a task has waited 1 ms. With an empty store at 9,600 entries/s,
 the replay threads went from 0.34 to 0.10 cores, at the same lag.
+
+In the full benchmark at 3.5 M changes/s on a quiet machine the gain was not clear: replay used 7.0 cores against 7.3,
+and p99 lag was 50 ms against 42 in one run each, on a host that was noisy in the first. We had guessed that moving
+between cores explained replay's fixed cost per batch, and it does not.
+
+## Decoding once on the leader
+
+The leader decodes each batch to validate it, and both serving replicas decoded it again. The leader's replay now reuses
+the first result, unless a table changed in between. In CPU profiles of one node under `livemirror bench --rate 250000
+--no-queries` on 3 saturated cores, decoding on the replay threads fell from 0.45 to 0.26 of the time in `applyBatch`.
+
+## Open: reading a backlog
+
+A replica that falls behind by more than its window reads each entry back with one direct read. In the first of those
+two profiles, with entries of about 1 KB and a backlog of many seconds, the reads cost 0.9 of the replay threads' time.
+Entries are ten times larger at the target rate. Buffered reads would share read-ahead between sources, but we did not
+want to mix them with direct writes to the same files.

@@ -20,7 +20,7 @@ public final class BatchValidator {
         this.catalogs = catalogs;
     }
 
-    ValidBatch validate(byte[] encoded, long receiptMicros) {
+    ValidBatch validate(byte[] encoded, long receiptMicros, boolean keepsDecoded) {
         if (encoded.length > ChangeBatchCodec.MAX_BATCH_BYTES) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -34,7 +34,13 @@ public final class BatchValidator {
                 changeCounts[transactionIndex]++;
             }
         }
-        return new ValidBatch(batch.header(), changeCounts, encoded, catalogs.getCatalog(), receiptMicros);
+        return new ValidBatch(
+                batch.header(),
+                changeCounts,
+                encoded,
+                catalogs.getCatalog(),
+                receiptMicros,
+                keepsDecoded ? batch : null);
     }
 
     private @Nullable TableSchema findSchema(int tableId, int minimumVersion) {

@@ -7,19 +7,28 @@ import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.protocol.change.ChangeBatch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Appends a leader's entries during one term, and tracks the state after the last one. */
 public final class LogTail {
+    private static final int MAX_DECODED_COUNT = 8;
+
+    private final Queue<DecodedBody> decodedBodies = new ArrayDeque<>();
     private final RaftGroup group;
     private final long term;
     private final SourceClock sourceClock;
     private SourceState state;
     private long comparedCatalogVersion;
+
+    private record DecodedBody(long index, ChangeBatch batch) {}
 
     /** Starts from {@code state}, which follows from the whole of the leader's log. */
     public LogTail(RaftGroup group, SourceState state, int nodeId, LongSupplier horizonMicros) {
@@ -66,6 +75,23 @@ public final class LogTail {
             append(
                     new SourceEntry.Tables(catalog.version(), versions, droppedIds),
                     SourceEntryCodec.encodeSchemas(changedSchemas));
+        }
+    }
+
+    /** Returns the body of the entry at {@code index} as validation decoded it, or null if that was not kept. */
+    public @Nullable ChangeBatch takeDecoded(long index) {
+        while (!decodedBodies.isEmpty() && decodedBodies.element().index() <= index) {
+            DecodedBody next = decodedBodies.remove();
+            if (next.index() == index) {
+                return next.batch();
+            }
+        }
+        return null;
+    }
+
+    void keepDecoded(long index, @Nullable ChangeBatch batch) {
+        if (batch != null && decodedBodies.size() < MAX_DECODED_COUNT) {
+            decodedBodies.add(new DecodedBody(index, batch));
         }
     }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class SenderStream implements IngestStream {
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
+    /** Decoded batches are several times larger, so they are kept only while the queue is this short. */
+    private static final long MAX_DECODED_QUEUE_BYTES = 128 << 10;
+
     /** What a queued batch costs besides its bytes, which also bounds the number of heartbeats. */
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
@@ -55,12 +58,14 @@ public final class SenderStream implements IngestStream {
             return;
         }
         try {
-            if (queuedBytes.addAndGet(encodedBatch.length + BATCH_OVERHEAD_BYTES) > MAX_QUEUED_BYTES) {
+            long byteCount = queuedBytes.addAndGet(encodedBatch.length + BATCH_OVERHEAD_BYTES);
+            if (byteCount > MAX_QUEUED_BYTES) {
                 throw new LivemirrorException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the sender has more than %d bytes that are not saved".formatted(MAX_QUEUED_BYTES));
             }
-            ValidBatch queued = validator.validate(encodedBatch, clock.getMicros());
+            ValidBatch queued =
+                    validator.validate(encodedBatch, clock.getMicros(), byteCount <= MAX_DECODED_QUEUE_BYTES);
             submit(() -> batches.add(queued));
         } catch (LivemirrorException e) {
             inputEnded = true;
@@ -129,7 +134,11 @@ public final class SenderStream implements IngestStream {
             tail.defineTables(queued.catalog());
             BatchSequencer.Result result = sequencer.sequenceBatch(tail.getState(), tail.getSourceClock(), queued);
             for (SourceEntry.Changes entry : result.entries()) {
-                tail.append(entry, entry.startIndex() < entry.endIndex() ? encoded : LogEntry.NO_BYTES);
+                if (entry.startIndex() < entry.endIndex()) {
+                    tail.keepDecoded(tail.append(entry, encoded), queued.decoded());
+                } else {
+                    tail.append(entry, LogEntry.NO_BYTES);
+                }
             }
             rejection = result.error();
             if (rejection == null) {

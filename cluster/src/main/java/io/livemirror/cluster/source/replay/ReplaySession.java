@@ -10,6 +10,7 @@ import io.livemirror.log.raft.EntryReader;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.SourceStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -85,7 +86,7 @@ public final class ReplaySession {
             return;
         }
         updateUploader(tail);
-        feedEntries();
+        feedEntries(tail);
         if (clock.getMicros() >= nextTickMicros) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
             replayer.tick(horizonMicros, schedule.isDue() && uploadTerm > 0);
@@ -155,7 +156,7 @@ public final class ReplaySession {
         }
     }
 
-    private void feedEntries() {
+    private void feedEntries(@Nullable LogTail tail) {
         while (fedIndex < committed.getBoundaryIndex()
                 && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
             List<LogEntry> entries = reader.read(fedIndex + 1, committed.getBoundaryIndex());
@@ -168,7 +169,8 @@ public final class ReplaySession {
                 if (!logEntry.membership()) {
                     SourceEntry entry = SourceEntryCodec.decode(logEntry.header());
                     if (!isSkipped(entry)) {
-                        items.add(new Replayer.Item(fedIndex, entry, logEntry.body(), fedIndex == uploadTerm));
+                        ChangeBatch decoded = tail == null ? null : tail.takeDecoded(fedIndex);
+                        items.add(new Replayer.Item(fedIndex, entry, logEntry.body(), decoded, fedIndex == uploadTerm));
                     }
                     fedState = fedState.apply(entry);
                 }

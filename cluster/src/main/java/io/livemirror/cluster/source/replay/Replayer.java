@@ -3,7 +3,9 @@ package io.livemirror.cluster.source.replay;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
@@ -38,7 +40,12 @@ final class Replayer implements StoreListener {
     private long checkpointCutIndex = -1;
 
     /** One committed entry. {@code assignsThisStore} says whether an uploader assignment is for this store. */
-    record Item(long index, SourceEntry entry, byte[] body, boolean assignsThisStore) {}
+    record Item(
+            long index,
+            SourceEntry entry,
+            byte[] body,
+            @Nullable ChangeBatch decodedBody,
+            boolean assignsThisStore) {}
 
     /** The entries to apply up to {@code lastIndex}, after which the log has {@code state}. */
     record Work(List<Item> items, long lastIndex, SourceState state) {}
@@ -179,8 +186,7 @@ final class Replayer implements StoreListener {
         switch (item.entry()) {
             case SourceEntry.Changes changes -> {
                 if (changes.startIndex() < changes.endIndex()) {
-                    openStore.applyBatch(ChangeBatchCodec.decode(
-                                    ByteBuffer.wrap(item.body()), (tableId, _) -> openStore.findSchema(tableId))
+                    openStore.applyBatch(decodeBody(openStore, item)
                             .slice(changes.startIndex(), changes.endIndex())
                             .raiseTimestamps(changes.timestampFloor()));
                 }
@@ -197,6 +203,20 @@ final class Replayer implements StoreListener {
             }
             case SourceEntry.Abandon _, SourceEntry.Finish _ -> {}
         }
+    }
+
+    /** Reuses the leader's decoded batch, unless a table has changed since it was validated. */
+    private static ChangeBatch decodeBody(SourceStore openStore, Item item) {
+        ChangeBatch decoded = item.decodedBody();
+        if (decoded != null && decoded.tables().stream().allMatch(table -> isCurrent(openStore, table.schema()))) {
+            return decoded;
+        }
+        return ChangeBatchCodec.decode(ByteBuffer.wrap(item.body()), (tableId, _) -> openStore.findSchema(tableId));
+    }
+
+    private static boolean isCurrent(SourceStore openStore, TableSchema schema) {
+        TableSchema current = openStore.findSchema(schema.id());
+        return current != null && current.version() == schema.version();
     }
 
     private void setUploadTerm(SourceStore openStore, long uploadTerm) {
