@@ -157,7 +157,7 @@ final class GatewayQuery {
         GatherExecution.Query query = null;
         if (snapshot != null) {
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
-            ReplicaChooser replicas = new ReplicaChooser(node.watermarks(), snapshot.getTimestampMicros(), task);
+            ReplicaChooser replicas = new ReplicaChooser(node, snapshot.getTimestampMicros(), task);
             query = new GatherExecution.Query(node, services.remoteFragments, snapshot, replicas, runtime);
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());

@@ -140,12 +140,17 @@ final class GatherExecution {
 
     private void startSources(List<SourceDefinition> sources) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = replicas.assignSources(sources);
+        Map<Integer, List<SourceDefinition>> warmingSources = replicas.findWarmingSources(sourcesByNode);
         List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
         List<SourceDefinition> refusedSources = List.of();
         if (localSources != null && !startLocalPart(localSources)) {
             refusedSources = localSources;
         }
         sourcesByNode.forEach(this::startRemotePart);
+        if (fragment.broadcasts().isEmpty() && fragment.filters().isEmpty()) {
+            warmingSources.forEach((nodeId, copied) ->
+                    remoteFragments.startWarmUpFragment(nodeId, createAssignment(copied), getRequest()));
+        }
         if (!refusedSources.isEmpty()) {
             startSources(refusedSources);
         }
@@ -163,17 +168,22 @@ final class GatherExecution {
     }
 
     private void startRemotePart(int nodeId, List<SourceDefinition> sources) {
-        if (encodedRequest == null) {
-            encodedRequest = node.codec().encodeRequest(gather, fragment, runtime, requestMemory);
-        }
+
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
         RemoteFragment remote = remoteFragments.startFragment(
-                nodeId, createAssignment(sources), encodedRequest, runtime.task(), timeoutTicks);
+                nodeId, createAssignment(sources), getRequest(), runtime.task(), timeoutTicks);
         attempts.add(new Attempt(
                 remote,
                 sources,
                 new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
                 context.createReservation()));
+    }
+
+    private ByteBuffer getRequest() {
+        if (encodedRequest == null) {
+            encodedRequest = node.codec().encodeRequest(gather, fragment, runtime, requestMemory);
+        }
+        return encodedRequest;
     }
 
     private FragmentAssignment createAssignment(List<SourceDefinition> sources) {

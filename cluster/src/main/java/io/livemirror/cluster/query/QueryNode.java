@@ -17,7 +17,8 @@ record QueryNode(
         QueryScheduler scheduler,
         MemoryPool memory,
         PinRegistry pins,
-        FragmentCodec codec) {
+        FragmentCodec codec,
+        RejoiningNodes rejoiningNodes) {
     int getId() {
         return transport.getLocalNodeId();
     }

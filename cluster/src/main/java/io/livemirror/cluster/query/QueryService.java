@@ -46,10 +46,11 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new QueryScheduler(options.threadCount()),
                 new MemoryPool(options.memoryBytes()),
                 new PinRegistry(transport.getLocalNodeId(), stores),
-                new FragmentCodec());
+                new FragmentCodec(),
+                new RejoiningNodes(Clock.SYSTEM));
         services = new GatewayQuery.Services(
                 node,
-                new RemoteFragments(transport),
+                new RemoteFragments(node),
                 new SnapshotChooser(watermarks, Clock.SYSTEM),
                 new SnapshotRegistry(node));
         worker = new FragmentWorker(node);

@@ -54,6 +54,10 @@ final class RemoteFragment {
         return nodeId;
     }
 
+    long getStartTick() {
+        return startTick;
+    }
+
     long getId() {
         return id;
     }

@@ -1,8 +1,10 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.execution.scheduler.QueryTask;
-import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,7 +12,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The fragments that this gateway is running on other nodes. It routes their messages and detects failed nodes. */
 final class RemoteFragments {
-    private final Transport transport;
+    private static final int MAX_WARM_UP_FRAGMENTS = 8;
+    private static final int WARM_UP_TIMEOUT_TICKS = 10 * QueryService.TICKS_PER_SECOND;
+
+    private final QueryNode node;
+    private final List<RemoteFragment> warmUpFragments = new ArrayList<>();
     // A random start keeps a restarted gateway from reusing an id that a worker still knows.
     private final AtomicLong nextFragmentId =
             new AtomicLong(ThreadLocalRandom.current().nextLong());
@@ -18,8 +24,8 @@ final class RemoteFragments {
     private final Map<Integer, AtomicLong> lastMessageTicks = new ConcurrentHashMap<>();
     private final AtomicLong tickCount = new AtomicLong();
 
-    RemoteFragments(Transport transport) {
-        this.transport = transport;
+    RemoteFragments(QueryNode node) {
+        this.node = node;
     }
 
     /** Sends a fragment. It fails if its node sends nothing, for any query, during {@code timeoutTicks}. */
@@ -27,10 +33,19 @@ final class RemoteFragments {
             int nodeId, FragmentAssignment assignment, ByteBuffer request, QueryTask task, int timeoutTicks) {
         long fragmentId = nextFragmentId.getAndIncrement();
         RemoteFragment fragment =
-                new RemoteFragment(transport, nodeId, fragmentId, request, task, tickCount.get(), timeoutTicks);
+                new RemoteFragment(node.transport(), nodeId, fragmentId, request, task, tickCount.get(), timeoutTicks);
         fragments.put(fragmentId, fragment);
         fragment.sendStart(assignment);
         return fragment;
+    }
+
+    /** Sends a fragment whose result is discarded, unless enough of those are running. */
+    synchronized void startWarmUpFragment(int nodeId, FragmentAssignment assignment, ByteBuffer request) {
+        closeEndedWarmUpFragments();
+        if (warmUpFragments.size() < MAX_WARM_UP_FRAGMENTS) {
+            warmUpFragments.add(startFragment(
+                    nodeId, assignment, request, node.scheduler().createTask(false), WARM_UP_TIMEOUT_TICKS));
+        }
     }
 
     void closeFragment(RemoteFragment fragment) {
@@ -45,13 +60,17 @@ final class RemoteFragments {
             return;
         }
         switch (type) {
-            case RESULT -> fragment.onResult(message);
+            case RESULT -> {
+                node.rejoiningNodes().recordResult(senderNodeId);
+                fragment.onResult(message);
+            }
             case CHUNK_REQUEST -> fragment.sendChunk((int) message.getLong());
             default -> fragment.onFailure(FragmentFailure.readFrom(message));
         }
     }
 
     void onDisconnected(int nodeId) {
+        node.rejoiningNodes().recordDisconnection(nodeId);
         for (RemoteFragment fragment : fragments.values()) {
             if (fragment.getNodeId() == nodeId) {
                 fragment.onFailure(FragmentFailure.createUnavailable(nodeId, "is disconnected"));
@@ -62,10 +81,21 @@ final class RemoteFragments {
     /** Counts ticks rather than time, so that a pause of this process does not look like a failure of the others. */
     void onTick() {
         long tick = tickCount.incrementAndGet();
+        closeEndedWarmUpFragments();
         fragments
                 .values()
                 .forEach(fragment -> fragment.onTick(
                         tick, getLastMessageTick(fragment.getNodeId()).get()));
+    }
+
+    private synchronized void closeEndedWarmUpFragments() {
+        for (Iterator<RemoteFragment> iterator = warmUpFragments.iterator(); iterator.hasNext(); ) {
+            RemoteFragment fragment = iterator.next();
+            if (fragment.hasProgress() || tickCount.get() - fragment.getStartTick() > WARM_UP_TIMEOUT_TICKS) {
+                closeFragment(fragment);
+                iterator.remove();
+            }
+        }
     }
 
     private AtomicLong getLastMessageTick(int nodeId) {

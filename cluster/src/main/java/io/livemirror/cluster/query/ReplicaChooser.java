@@ -8,6 +8,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,13 +17,17 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the serving replica that reads each source for one query, and remembers the replicas that failed it. Without
- * failures the choice is stable, so that the aggregate cache hits, unless that replica has not applied the snapshot.
+ * failures the choice is stable, so that the aggregate cache hits, unless that replica has not applied the snapshot or
+ * is {@linkplain RejoiningNodes warming up}.
  */
 final class ReplicaChooser {
     private static final int NO_NODE = -1;
     private static final int MAX_CONSECUTIVE_FAILURES = 16;
+    /** How long a query waits for a warm replica to apply the snapshot, if one that is warming up already has. */
+    private static final long WARM_REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ClusterWatermarks watermarks;
+    private final RejoiningNodes rejoiningNodes;
     private final long timestampMicros;
     private final QueryTask task;
     private final Map<Integer, Integer> failureCounts = new ConcurrentHashMap<>();
@@ -30,8 +35,9 @@ final class ReplicaChooser {
 
     private record Replica(int sourceId, int nodeId) {}
 
-    ReplicaChooser(ClusterWatermarks watermarks, long timestampMicros, QueryTask task) {
-        this.watermarks = watermarks;
+    ReplicaChooser(QueryNode node, long timestampMicros, QueryTask task) {
+        watermarks = node.watermarks();
+        rejoiningNodes = node.rejoiningNodes();
         this.timestampMicros = timestampMicros;
         this.task = task;
     }
@@ -43,7 +49,9 @@ final class ReplicaChooser {
         long startNanos = System.nanoTime();
         for (SourceDefinition source : sources) {
             int nodeId = chooseNode(source, view);
-            while (nodeId == NO_NODE) {
+            while (nodeId == NO_NODE
+                    || (hasWarmerReplica(source, nodeId, view)
+                            && System.nanoTime() - startNanos < WARM_REPLICA_TIMEOUT_NANOS)) {
                 long remainingNanos = SnapshotChooser.REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
                 if (remainingNanos <= 0) {
                     throw new LivemirrorException(
@@ -56,6 +64,26 @@ final class ReplicaChooser {
             }
             sourcesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(source);
         }
+        return sourcesByNode;
+    }
+
+    /** Groups by node the sources that would be read on a replica that is warming up, and are not in {@code assigned}. */
+    Map<Integer, List<SourceDefinition>> findWarmingSources(Map<Integer, List<SourceDefinition>> assigned) {
+        Map<Integer, List<SourceDefinition>> sourcesByNode = new HashMap<>();
+        assigned.forEach((assignedNodeId, sources) -> {
+            for (SourceDefinition source : sources) {
+                int nodeId = source.placement().servingNodeIds().getFirst();
+                if (nodeId != assignedNodeId
+                        && getWarmUpNanos(source, nodeId) > 0
+                        && listReplicas(source, watermarks.getView()).stream()
+                                .anyMatch(replica ->
+                                        replica.nodeId() == nodeId && replica.watermarkMicros() >= timestampMicros)) {
+                    sourcesByNode
+                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(source);
+                }
+            }
+        });
         return sourcesByNode;
     }
 
@@ -89,26 +117,31 @@ final class ReplicaChooser {
         failureCounts.computeIfPresent(nodeId, (_, _) -> 1);
     }
 
-    private int chooseNode(SourceDefinition source, WatermarkView view) {
+    private boolean hasWarmerReplica(SourceDefinition source, int nodeId, WatermarkView view) {
+        return getWarmUpNanos(source, nodeId) > 0
+                && listReplicas(source, view).stream()
+                        .anyMatch(
+                                replica -> replica.nodeId() != nodeId && isPreferred(source, replica.nodeId(), nodeId));
+    }
+
+    private static List<SourceWatermark.Replica> listReplicas(SourceDefinition source, WatermarkView view) {
         SourceWatermark watermark = view.findSource(source.id());
+        return watermark == null ? List.of() : watermark.replicas();
+    }
+
+    private int chooseNode(SourceDefinition source, WatermarkView view) {
         int bestNodeId = NO_NODE;
-        int bestRank = Integer.MAX_VALUE;
         boolean hasUsableReplica = false;
         LivemirrorException error = null;
-        List<Integer> servingNodeIds = source.placement().servingNodeIds();
-        for (SourceWatermark.Replica replica :
-                watermark == null ? List.<SourceWatermark.Replica>of() : watermark.replicas()) {
+        for (SourceWatermark.Replica replica : listReplicas(source, view)) {
             LivemirrorException replicaError = replicaErrors.get(new Replica(source.id(), replica.nodeId()));
             if (replicaError != null) {
                 error = replicaError;
                 continue;
             }
             hasUsableReplica = true;
-            int rankCount = servingNodeIds.size() + 1;
-            int rank = getFailureCount(replica.nodeId()) * rankCount
-                    + Math.floorMod(servingNodeIds.indexOf(replica.nodeId()), rankCount);
-            if (replica.watermarkMicros() >= timestampMicros && rank < bestRank) {
-                bestRank = rank;
+            if (replica.watermarkMicros() >= timestampMicros
+                    && (bestNodeId == NO_NODE || isPreferred(source, replica.nodeId(), bestNodeId))) {
                 bestNodeId = replica.nodeId();
             }
         }
@@ -116,5 +149,23 @@ final class ReplicaChooser {
             throw error;
         }
         return bestNodeId;
+    }
+
+    /** Orders replicas by their failures in this query, then by their remaining warm-up, then by the placement. */
+    private boolean isPreferred(SourceDefinition source, int nodeId, int otherNodeId) {
+        int order = Integer.compare(getFailureCount(nodeId), getFailureCount(otherNodeId));
+        if (order == 0) {
+            order = Long.compare(getWarmUpNanos(source, nodeId), getWarmUpNanos(source, otherNodeId));
+        }
+        if (order == 0) {
+            // A replica that the query's catalog does not list has index -1, which is last without a sign.
+            List<Integer> nodeIds = source.placement().servingNodeIds();
+            order = Integer.compareUnsigned(nodeIds.indexOf(nodeId), nodeIds.indexOf(otherNodeId));
+        }
+        return order < 0;
+    }
+
+    private long getWarmUpNanos(SourceDefinition source, int nodeId) {
+        return rejoiningNodes.getRemainingWarmUpNanos(nodeId, source.id());
     }
 }

@@ -70,6 +70,19 @@ final class DistributedQueryTest extends QueryTestBase {
     }
 
     @Test
+    void rejoiningNodeGetsCopiesThatNoQueryWaitsFor() throws InterruptedException {
+        cluster.insertRows(1000, 10, 0);
+        assertIdRange(startQuery(ALL_ROWS), 30);
+        cluster.network.reportDisconnection(2);
+        cluster.network.dropMessages(message -> message.senderId() == 2);
+        cluster.network.sentMessages.clear();
+        QueryResult result = startQuery(ALL_ROWS);
+        assertIdRange(result, 30);
+        assertThat(result.getStatistics().getCounters(ALL_ROWS)).doesNotContainKey("Fragments restarted");
+        waitUntil(() -> countResultBytes(2) > 0);
+    }
+
+    @Test
     void joinRestartsWithoutRepeatingRows() {
         cluster.insertRows(1000, 20_000, PAYLOAD_LENGTH);
         AtomicInteger resultCount = new AtomicInteger();

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +32,9 @@ final class TestNetwork implements AutoCloseable {
     }
 
     void reportDisconnection(int nodeId) {
-        deliveryThread.execute(() -> receivers.values().forEach(receiver -> receiver.onDisconnected(nodeId)));
+        CompletableFuture.runAsync(
+                        () -> receivers.values().forEach(receiver -> receiver.onDisconnected(nodeId)), deliveryThread)
+                .join();
     }
 
     Transport connectNode(int localNodeId) {
