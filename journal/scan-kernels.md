@@ -69,3 +69,9 @@ over 5 M rows, which take 100 ms together when warm:
 
 Grouping into millions of groups costs 250 to 400 ns per row through SQL. A text key is hashed again at every step, even if it
 has few values, and partial states are partitioned once beside the data and again on the gateway.
+
+## Against DuckDB
+
+`bin/livemirror bench --scenario scan-comparison --rate 1000000 --rows 100000000 --duration 20s --warm-up 15s` on a quiet
+32-core AMD EPYC machine, at commit 3721018: the geometric mean of the 13 queries is 2.88 times DuckDB's speed when idle, and
+the lowest is 1.53. Under the change load they take 1.55 times their idle time, which misses the goal of 1.2.

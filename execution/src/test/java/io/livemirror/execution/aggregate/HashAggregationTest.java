@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashAggregationTest {
     private static final long LARGE_LIMIT_BYTES = 1 << 30;
@@ -117,6 +119,28 @@ class HashAggregationTest {
                 .isEqualTo(0L);
         assertThat(computeValue(types, List.of(), createCall("max", types, List.of(0), false, List.of())))
                 .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 400, 10_000, 200_000})
+    void approximateDistinctCountIsWithinThreeStandardErrors(int distinctCount) {
+        List<DataType> types = List.of(DataType.BIGINT);
+        List<Batch> batches =
+                createBatches(types, 2 * distinctCount + 5000, row -> new Object[] {(long) (row / 2 % distinctCount)});
+        AggregateCall call = createCall("approx_count_distinct", types, List.of(0), false, List.of());
+        assertThat((Long) computeValue(types, batches, call)).isCloseTo(distinctCount, withinPercentage(4.8));
+    }
+
+    @Test
+    void weightCountsAsRepeatedRows() {
+        List<DataType> types = List.of(DataType.DOUBLE, DataType.DOUBLE, DataType.BIGINT);
+        Object[][] rows = {{10.0, 0.75, 1L}, {2.0, 0.75, 3L}, {null, 0.75, 9L}};
+        List<Batch> batches = createBatches(types, rows.length, row -> rows[row]);
+        List<SortKey> order = List.of(new SortKey(0, false, false));
+        assertThat(computeValue(types, batches, createCall("percentile_cont", types, List.of(0, 1, 2), false, order)))
+                .isEqualTo(4.0);
+        assertThat(computeValue(types, batches, createCall("mode", types, List.of(0, 2), false, order)))
+                .isEqualTo(2.0);
     }
 
     @Test
