@@ -37,6 +37,12 @@ mutates input did. Mutated patterns and templates were therefore also compared w
 expressions had no difference, and 73 of 9,500 irregular dates, intervals and templates are still accepted by only one
 server or rejected with another code. None of the 9,500 gave two different values.
 
+Seeds 100,000 to 199,999 then gave 6 differences, all an error on one side only or another SQLSTATE, and none after the
+fixes. Seeds 200,000 to 299,999, which had not been used, gave 3. One was a value: the scale of a numeric power near a
+power of ten depends on how PostgreSQL rounds its estimate of the logarithm. That one and another are fixed. The third
+remains: PostgreSQL does not fold stable functions while planning, so a NULL operand can hide their error. Expect a few
+more differences per 100,000 new queries.
+
 ## Not covered
 
 The tables are small, so their rows are in write buffers. Data files, spilling and the binary protocol have their own

@@ -12,6 +12,7 @@ final class NumericMath {
     private static final double LOG10_OF_E = 0.434294481903252;
     private static final double MAX_EXPONENT = 6000;
     private static final int GUARD_DIGITS = 20;
+    private static final int ESTIMATE_DIGITS = 8;
     /** Bounds the time of one logarithm. */
     private static final int MAX_WORKING_DIGITS = 5000;
 
@@ -112,6 +113,17 @@ final class NumericMath {
         }
         if (weight < -Numeric.MAX_RESULT_SCALE - 2) {
             return round(BigDecimal.ZERO, Numeric.MAX_RESULT_SCALE);
+        }
+        if (!isSmallInteger) {
+            // The scale depends on PostgreSQL's rounding when the result is close to a power of ten.
+            int estimateScale = Math.max(ESTIMATE_DIGITS - estimateLogarithmWeight(base), 0);
+            BigDecimal logarithm = computeLogarithm(base, createContext(ESTIMATE_DIGITS))
+                    .setScale(estimateScale, RoundingMode.HALF_UP);
+            weight = logarithm
+                            .multiply(exponent.toBigDecimal())
+                            .setScale(estimateScale, RoundingMode.HALF_UP)
+                            .doubleValue()
+                    * LOG10_OF_E;
         }
         int scale = Numeric.selectResultScale((int) weight, inputScale);
         int digitCount = (int) weight + scale;

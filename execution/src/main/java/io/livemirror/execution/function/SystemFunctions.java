@@ -50,8 +50,8 @@ final class SystemFunctions {
         registry.addNullableFunction(
                 "num_nonnulls(any...) int4",
                 row -> Arrays.stream(row.getValues()).filter(Objects::nonNull).count());
-        registry.addNullableFunction("greatest(any...) anyelement", row -> findExtreme(row, 1));
-        registry.addNullableFunction("least(any...) anyelement", row -> findExtreme(row, -1));
+        registry.addNullableKernel("greatest(any...) anyelement", SystemFunctions::createExtremeKernel);
+        registry.addNullableKernel("least(any...) anyelement", SystemFunctions::createExtremeKernel);
         registry.addNullableKernel("nullif(any, any) anyelement", SystemFunctions::createNullIfKernel);
         registry.addFunction("quote_ident(text) text", row -> PostgresNames.quoteIdentifier(row.getString(0)));
         for (String type : List.of("text", "anyelement")) {
@@ -126,8 +126,15 @@ final class SystemFunctions {
         };
     }
 
+    private static Kernel createExtremeKernel(Call call, EvaluationContext context) {
+        ExpressionResolver.checkComparable(call.type());
+        int direction = call.name().equals("greatest") ? 1 : -1;
+        return RowKernels.fromRowFunction(row -> findExtreme(row, direction), false)
+                .createKernel(call, context);
+    }
+
     private static @Nullable Object findExtreme(Arguments row, int direction) {
-        ExpressionResolver.checkComparable(row.getResultType());
+
         Object extreme = null;
         for (Object value : row.getValues()) {
             if (value != null

@@ -271,6 +271,16 @@ class EvaluatorTest {
     }
 
     @Test
+    void powerNearAPowerOfTenHasPostgresScale() {
+        Expression power = apply(
+                "^",
+                ExpressionResolver.resolveNumber("999999999999.9999990000"),
+                ExpressionResolver.resolveNumber("-3.75"));
+        assertThat(evaluate(power, 1).getFirst())
+                .hasToString("0.000000000000000000000000000000000000000000001000000000000000");
+    }
+
+    @Test
     void distinguishesUnsupportedFunctionsFromMissingOnes() {
         assertThatThrownBy(() -> ExpressionResolver.resolveFunction("to_tsvector", List.of(FIRST_TEXT)))
                 .hasMessage("function to_tsvector is not supported");
