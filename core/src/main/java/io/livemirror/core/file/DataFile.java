@@ -13,8 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,7 @@ public final class DataFile {
     private final FileContent content;
     private final int rowCount;
     private final Int2ObjectHashMap<EncodedColumn> columns = new Int2ObjectHashMap<>();
-    private final Set<Integer> columnIds = new TreeSet<>();
+
     private final Map<Integer, Extent> sections = new HashMap<>();
 
     private DataFile(FileContent content, ByteBuffer footer) {
@@ -39,7 +37,6 @@ public final class DataFile {
             Extent dictionary = Extent.readFrom(footer);
             Extent directory = Extent.readFrom(footer);
             columns.put(columnId, new FileColumn(content, columnId, type, rowCount, statistics, dictionary, directory));
-            columnIds.add(columnId);
         }
         for (int remainingCount = footer.getInt(); remainingCount > 0; remainingCount--) {
             sections.put(footer.getInt(), Extent.readFrom(footer));
@@ -79,11 +76,6 @@ public final class DataFile {
 
     public long getByteSize() {
         return content.segment().byteSize();
-    }
-
-    /** Returns the ids of the stored columns in ascending order. */
-    public int[] listColumnIds() {
-        return columnIds.stream().mapToInt(Integer::intValue).toArray();
     }
 
     /** Returns the column with {@code columnId}, or null if the file was written without it. */

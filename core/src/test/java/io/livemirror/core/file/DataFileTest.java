@@ -114,9 +114,9 @@ class DataFileTest {
     private static List<List<Object>> readColumns(DataFile file) {
         assertThat(file.readSection(SECTION_ID).toArray(Layouts.BYTE)).isEqualTo(SECTION);
         List<List<Object>> columns = new ArrayList<>();
-        for (int columnId : file.listColumnIds()) {
+        for (int columnId = 0; columnId < RandomColumn.SHAPE_COUNT; columnId++) {
             EncodedColumn column = file.findColumn(columnId);
-            columns.add(RandomColumn.decodeAll(column));
+            columns.add(column == null ? null : RandomColumn.decodeAll(column));
         }
         return columns;
     }
