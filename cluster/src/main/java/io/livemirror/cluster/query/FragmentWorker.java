@@ -125,9 +125,9 @@ final class FragmentWorker {
                 // Pinning here, not on a query thread, keeps a wait for a core from outlasting the horizon's grace.
                 PinRegistry.PinnedSources pins = node.pins().pinSources(key.gatewayNodeId, assignment);
                 task.start(() -> runFragment(request.flip(), pins));
-            } catch (FragmentFailure failure) {
+            } catch (RuntimeException e) {
                 requestMemory.close();
-                reportFailure(failure);
+                reportFailure(FragmentFailure.fromThrowable(e));
             }
         }
 

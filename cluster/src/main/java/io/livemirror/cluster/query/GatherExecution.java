@@ -14,6 +14,7 @@ import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNodes;
 import java.nio.ByteBuffer;
@@ -23,6 +24,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The rows of a {@linkplain Fragment#isResumable resumable} fragment are passed on as they arrive and counted per
  * source, and another replica skips that many. The rows of any other remote fragment are held until it completes, and
- * discarded if it fails. The local fragment pushes straight into the consumer, since it fails only with the gateway.
+ * discarded if it fails. The local fragment pushes straight into the consumer, since it rarely fails without the gateway.
  */
 final class GatherExecution {
     /** The first timeout for a silent node. It doubles with each failure, in case the node is only overloaded. */
@@ -65,7 +68,8 @@ final class GatherExecution {
             ReplicaChooser replicas,
             QueryRuntime runtime) {}
 
-    private record LocalPart(FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
+    private record LocalPart(
+            List<SourceDefinition> sources, FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
 
     /** A fragment on another node. */
     private static final class Attempt {
@@ -112,30 +116,43 @@ final class GatherExecution {
                     "the plan is for one source, and the snapshot has %d; run the statement again"
                             .formatted(sources.size()));
         }
-        LocalPart firstLocalPart = null;
         try (requestMemory) {
             if (sources.isEmpty()) {
                 startLocalPart(sources);
             }
             startSources(sources);
-            LocalPart localPart = localParts.poll();
-            firstLocalPart = localPart;
+            while (!localParts.isEmpty() || !attempts.isEmpty()) {
+                runStartedParts();
+            }
+        } finally {
+            attempts.forEach(attempt -> remoteFragments.closeFragment(attempt.remote));
+            localParts.forEach(part -> part.pins.close());
+        }
+        sinks.finishSinks(context);
+    }
+
+    /** Runs one local part and receives the remote ones. Failover may leave further parts. */
+    private void runStartedParts() {
+        LocalPart part = localParts.poll();
+        if (part == null) {
+            receiveResults();
+            return;
+        }
+        AtomicReference<@Nullable FragmentFailure> localFailure = new AtomicReference<>();
+        try (PinRegistry.PinnedSources _ = part.pins) {
             // A tiny query does both on one thread, while the other nodes work.
-            context.runInParallel(localPart == null || attempts.isEmpty() ? 1 : 2, index -> {
-                if (index == 0 && localPart != null) {
-                    runLocalPart(localPart);
+            context.runInParallel(attempts.isEmpty() ? 1 : 2, index -> {
+                if (index == 0) {
+                    localFailure.set(tryRunLocalPart(part));
                 } else {
                     receiveResults();
                 }
             });
-        } finally {
-            attempts.forEach(attempt -> remoteFragments.closeFragment(attempt.remote));
-            localParts.forEach(part -> part.pins.close());
-            if (firstLocalPart != null) {
-                firstLocalPart.pins.close();
-            }
         }
-        sinks.finishSinks(context);
+        FragmentFailure failure = localFailure.get();
+        if (failure != null) {
+            restartSources(node.getId(), part.sources, failure);
+        }
     }
 
     private void startSources(List<SourceDefinition> sources) {
@@ -159,7 +176,7 @@ final class GatherExecution {
     private boolean startLocalPart(List<SourceDefinition> sources) {
         FragmentAssignment assignment = createAssignment(sources);
         try {
-            localParts.add(new LocalPart(assignment, node.pins().pinSources(node.getId(), assignment)));
+            localParts.add(new LocalPart(sources, assignment, node.pins().pinSources(node.getId(), assignment)));
             return true;
         } catch (FragmentFailure failure) {
             replicas.recordFailure(node.getId(), sources, failure);
@@ -196,15 +213,35 @@ final class GatherExecution {
                         .toList());
     }
 
-    private void runLocalPart(LocalPart part) {
+    /** Returns the failure if another replica can take over, which it cannot after the first row. */
+    private @Nullable FragmentFailure tryRunLocalPart(LocalPart part) {
+        AtomicBoolean hasOutput = new AtomicBoolean();
+        try {
+            runLocalPart(part, StreamingSink.mapBatches(sinks, batch -> {
+                if (!hasOutput.get()) {
+                    hasOutput.set(true);
+                }
+                return batch;
+            }));
+            return null;
+        } catch (LivemirrorException e) {
+            FragmentFailure failure = FragmentFailure.fromThrowable(e);
+            if (hasOutput.get() || part.sources.isEmpty() || failure.getKind() == FragmentFailure.Kind.QUERY_ERROR) {
+                throw e;
+            }
+            return failure;
+        }
+    }
+
+    private void runLocalPart(LocalPart part, Supplier<BatchSink> sinkFactory) {
         FragmentRunner runner =
                 new FragmentRunner(fragment, part.assignment, part.pins.sources(), runtime.createFragmentRuntime());
         if (part.assignment.sources().stream().anyMatch(source -> source.deliveredRowCount() > 0)) {
-            BatchSink sink = sinks.get();
+            BatchSink sink = sinkFactory.get();
             runner.runOrdered((_, batch) -> sink.accept(batch));
             sink.finish();
         } else {
-            runner.runUnordered(sinks);
+            runner.runUnordered(sinkFactory);
         }
         importCounters(runner.exportCounters());
     }
@@ -213,12 +250,6 @@ final class GatherExecution {
         while (!attempts.isEmpty()) {
             runtime.task().waitUntil(() -> attempts.stream().anyMatch(attempt -> attempt.remote.hasProgress()));
             List.copyOf(attempts).forEach(this::consumeProgress);
-            // Failover may have assigned sources to this node.
-            for (LocalPart part = localParts.poll(); part != null; part = localParts.poll()) {
-                try (PinRegistry.PinnedSources _ = part.pins) {
-                    runLocalPart(part);
-                }
-            }
         }
     }
 
@@ -272,9 +303,14 @@ final class GatherExecution {
         if (!attempt.canRestart) {
             throw failure.getError();
         }
-        replicas.recordFailure(attempt.remote.getNodeId(), attempt.sources, failure);
+        restartSources(attempt.remote.getNodeId(), attempt.sources, failure);
+    }
+
+    private void restartSources(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
+        runtime.task().throwIfCancelled();
+        replicas.recordFailure(failedNodeId, sources, failure);
         context.addCounter("Fragments restarted", 1);
-        startSources(attempt.sources);
+        startSources(sources);
     }
 
     private void importCounters(List<Map<String, Long>> fragmentCounters) {

@@ -15,11 +15,14 @@ import io.livemirror.execution.plan.PlanNode.Broadcast;
 import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Project;
+import io.livemirror.execution.plan.PlanNode.Sort;
 import io.livemirror.execution.plan.PlanNode.Values;
 import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.plan.SortKey;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,36 @@ final class DistributedQueryTest extends QueryTestBase {
         assertIdRange(result, 30);
         assertThat(result.getStatistics().getCounters(ALL_ROWS)).doesNotContainKey("Fragments restarted");
         waitUntil(() -> countResultBytes(2) > 0);
+    }
+
+    @Test
+    void corruptReplicaFailsTheQueryOnlyIfItIsTheLast() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.corruptReplica(1, 1);
+        assertIdRange(startQuery(ALL_ROWS), 30);
+        cluster.corruptReplica(3, 3);
+        assertIdRange(startQuery(ALL_ROWS), 30);
+        cluster.corruptReplica(2, 1);
+        assertFails(startQuery(ALL_ROWS), SqlState.DATA_CORRUPTED, "wrong checksum");
+    }
+
+    @Test
+    void cancellationAtAnyMomentLeaksNothing() throws InterruptedException {
+        cluster.insertRows(1000, 20_000, PAYLOAD_LENGTH);
+        PlanNode broadcastJoin = new Gather(
+                new Join(SCAN, new Broadcast(ALL_ROWS), JoinType.INNER, ID_KEY, null, null, false), null, false);
+        List<PlanNode> plans =
+                List.of(ALL_ROWS, SELF_JOIN, broadcastJoin, new Sort(SELF_JOIN, List.of(new SortKey(1, true, true))));
+        Random random = new Random(9);
+        for (int iteration = 0; iteration < 100; iteration++) {
+            try (QueryResult _ = startQuery(plans.get(iteration % plans.size()))) {
+                LockSupport.parkNanos(random.nextInt(30_000_000));
+            }
+        }
+        waitUntil(() -> cluster.services.values().stream()
+                .allMatch(service -> service.getReservedMemoryBytes() == 0
+                        && service.listPins().isEmpty()));
+        assertIdRange(startQuery(broadcastJoin), 60_000);
     }
 
     @Test

@@ -8,6 +8,8 @@ import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -17,12 +19,14 @@ import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.engine.LocalStorageEngine;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Three query services over real stores, without a log: a test applies changes to both serving replicas itself. Source
@@ -102,6 +107,29 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
 
     SourceStore getStore(int nodeId, int sourceId) {
         return storesByNode.get(nodeId).get(sourceId);
+    }
+
+    /** Makes every scan of one replica fail as if its files were corrupt. */
+    void corruptReplica(int nodeId, int sourceId) {
+        storesByNode
+                .get(nodeId)
+                .compute(
+                        sourceId,
+                        (_, store) -> mapResults(
+                                SourceStore.class,
+                                store,
+                                "pinSnapshot",
+                                pin -> mapResults(SnapshotPin.class, (SnapshotPin) pin, "getRowGroups", _ -> {
+                                    throw new LivemirrorException(SqlState.DATA_CORRUPTED, "wrong checksum");
+                                })));
+    }
+
+    private static <T> T mapResults(Class<T> type, T target, String methodName, UnaryOperator<Object> mapper) {
+        return type.cast(
+                Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    Object result = method.invoke(target, arguments);
+                    return method.getName().equals(methodName) ? mapper.apply(result) : result;
+                }));
     }
 
     /** Applies one transaction to both replicas of a source, and makes it visible. */
