@@ -32,7 +32,8 @@ final class ScenarioActivity {
     private static final int SCAN_COUNT = 60;
     private static final int DOWN_SOURCE_INDEX = 1;
     private static final double MAX_GROWTH_FACTOR = 1.2;
-    private static final long BULK_WINDOW_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
+    /** The lag limit is suspended for this long after a bulk transaction, plus 2 microseconds per change. */
+private static final long BULK_WINDOW_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
     private static final double MAX_BULK_DELAY_MILLIS_PER_MILLION_CHANGES = 1_000;
 
     private final Scenario scenario;
@@ -165,7 +166,7 @@ final class ScenarioActivity {
         for (long micros = run.getStartMicros() + ChangeMix.FIRST_BULK_MICROS;
                 micros < window.endMicros();
                 micros += mix.bulkIntervalMicros()) {
-            disruptions.add(new TimeWindow(micros, micros + BULK_WINDOW_MICROS));
+            disruptions.add(new TimeWindow(micros, micros + BULK_WINDOW_MICROS + 2L * mix.bulkChangeCount()));
             if (window.containsTime(micros)) {
                 probes.addAll(disruptions.getLast().selectObservations(observations, QueryRole.PROBE));
             }

@@ -9,6 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -23,7 +27,8 @@ public final class QueryDriver implements AutoCloseable {
     private static final Duration DASHBOARD_TIMEOUT = Duration.ofSeconds(10);
 
     private static final long MAX_FIRST_SAMPLE_MICROS = 20 * Timestamps.MICROS_PER_SECOND;
-    private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILLI;
+    private static final int CONNECTING_THREAD_COUNT = 16;
+private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILLI;
 
     /** A client's query with a given ordinal. */
     private record Request(QueryTemplate template, long parameter) {}
@@ -51,11 +56,16 @@ public final class QueryDriver implements AutoCloseable {
         addAnalysts(endpoints, mix);
     }
 
-    public void openConnections() throws SQLException {
-        for (Client client : clients) {
-            client.session().getConnection();
-        }
-    }
+    /** Opens several connections at a time, because each takes a few round trips. */
+public void openConnections() {
+  try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
+    clients.stream().map(client -> CompletableFuture.runAsync(() -> openConnection(client.session()), executor)).toList().forEach(CompletableFuture::join);
+  }
+}
+
+private static void openConnection(QuerySession session) {
+  try { session.getConnection(); } catch (SQLException exception) { throw new CompletionException(exception); }
+}
 
     /** Starts the schedules. Each template has one answer sampled for the oracle per {@code sampleInterval}. */
     public void startQueries(long startMicros, Duration sampleInterval) {
@@ -175,7 +185,8 @@ public final class QueryDriver implements AutoCloseable {
             if (remainingMicros <= 0) {
                 return true;
             }
-            LockSupport.parkNanos(remainingMicros * 1_000);
+            // Timers follow the monotonic clock, from which the wall clock drifts during an analyst's long wait.
+LockSupport.parkNanos(Math.min(remainingMicros, Math.max(Timestamps.MICROS_PER_SECOND, remainingMicros / 2)) * 1_000);
         }
         return false;
     }
