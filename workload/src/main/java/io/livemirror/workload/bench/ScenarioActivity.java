@@ -33,7 +33,8 @@ final class ScenarioActivity {
     private static final int DOWN_SOURCE_INDEX = 1;
     private static final double MAX_GROWTH_FACTOR = 1.2;
     /** The lag limit is suspended for this long after a bulk transaction, plus 2 microseconds per change. */
-private static final long BULK_WINDOW_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
+    private static final long BULK_WINDOW_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
+
     private static final double MAX_BULK_DELAY_MILLIS_PER_MILLION_CHANGES = 1_000;
 
     private final Scenario scenario;

@@ -51,6 +51,13 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
     Duration duration = Duration.ZERO;
 
     @Option(
+            names = "--interval",
+            converter = DurationConverter.class,
+            defaultValue = "3s",
+            description = "The time between a recovery and the next fault or restart.")
+    Duration interval = Duration.ZERO;
+
+    @Option(
             names = "--history",
             paramLabel = "FILE",
             description = "Writes the history to FILE, as gzip-compressed JSON.")
@@ -87,6 +94,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
         FaultTest test = new FaultTest(
                 workloadOptions.createWorkload(rowCount, rate, FaultTest.createChangeMix(schedule, rate)),
                 schedule,
+                interval,
                 duration,
                 workloadOptions.tick,
                 System.out);

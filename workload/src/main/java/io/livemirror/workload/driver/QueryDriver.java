@@ -28,7 +28,7 @@ public final class QueryDriver implements AutoCloseable {
 
     private static final long MAX_FIRST_SAMPLE_MICROS = 20 * Timestamps.MICROS_PER_SECOND;
     private static final int CONNECTING_THREAD_COUNT = 16;
-private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILLI;
+    private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILLI;
 
     /** A client's query with a given ordinal. */
     private record Request(QueryTemplate template, long parameter) {}
@@ -57,15 +57,22 @@ private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILL
     }
 
     /** Opens several connections at a time, because each takes a few round trips. */
-public void openConnections() {
-  try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
-    clients.stream().map(client -> CompletableFuture.runAsync(() -> openConnection(client.session()), executor)).toList().forEach(CompletableFuture::join);
-  }
-}
+    public void openConnections() {
+        try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
+            clients.stream()
+                    .map(client -> CompletableFuture.runAsync(() -> openConnection(client.session()), executor))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
 
-private static void openConnection(QuerySession session) {
-  try { session.getConnection(); } catch (SQLException exception) { throw new CompletionException(exception); }
-}
+    private static void openConnection(QuerySession session) {
+        try {
+            session.getConnection();
+        } catch (SQLException exception) {
+            throw new CompletionException(exception);
+        }
+    }
 
     /** Starts the schedules. Each template has one answer sampled for the oracle per {@code sampleInterval}. */
     public void startQueries(long startMicros, Duration sampleInterval) {
@@ -186,7 +193,8 @@ private static void openConnection(QuerySession session) {
                 return true;
             }
             // Timers follow the monotonic clock, from which the wall clock drifts during an analyst's long wait.
-LockSupport.parkNanos(Math.min(remainingMicros, Math.max(Timestamps.MICROS_PER_SECOND, remainingMicros / 2)) * 1_000);
+            LockSupport.parkNanos(
+                    Math.min(remainingMicros, Math.max(Timestamps.MICROS_PER_SECOND, remainingMicros / 2)) * 1_000);
         }
         return false;
     }

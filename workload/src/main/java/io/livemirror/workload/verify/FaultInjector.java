@@ -40,13 +40,15 @@ final class FaultInjector {
 
     private final LoadRun run;
     private final @Nullable NodeFaults nodeFaults;
+    private final Duration interval;
     private int victimNodeId;
     private long injectedMicros;
     private long repairedMicros;
     private long restartMicros;
 
     /** Without {@code nodeFaults}, only redelivery can be injected. */
-    FaultInjector(LoadRun run, @Nullable NodeFaults nodeFaults) {
+    FaultInjector(LoadRun run, @Nullable NodeFaults nodeFaults, Duration interval) {
+        this.interval = interval;
         this.run = run;
         this.nodeFaults = nodeFaults;
         this.victimNodeId = Math.floorMod(run.getWorkload().seed(), ManagedCluster.NODE_COUNT);
@@ -124,6 +126,7 @@ final class FaultInjector {
                 awaitOutageEnd();
                 restartVictim(nodes);
                 awaitRecovery();
+                Thread.sleep(interval);
                 nodes.killNode(victimNodeId);
                 faults.restoreDisk(victimNodeId);
                 awaitOutageEnd();
@@ -152,6 +155,7 @@ final class FaultInjector {
                     nodes.stopNode(victimNodeId);
                     restartVictim(nodes);
                     awaitRecovery();
+                    Thread.sleep(interval);
                 }
             }
             case REDELIVERY -> throw new IllegalArgumentException("fault=redelivery does not concern a node");

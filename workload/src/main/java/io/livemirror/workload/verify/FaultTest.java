@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a workload with its queries while a schedule of faults is injected, and records the history. */
 public record FaultTest(
-        Workload workload, List<Fault> schedule, Duration minimumDuration, Duration tick, PrintStream progress) {
+        Workload workload,
+        List<Fault> schedule,
+        Duration interval,
+        Duration minimumDuration,
+        Duration tick,
+        PrintStream progress) {
 
-    private static final Duration HEALTHY_PERIOD = Duration.ofSeconds(3);
     private static final long PROGRESS_INTERVAL_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
     private static final int MIN_BULK_CHANGE_COUNT = 200_000;
     private static final long FULL_QUERY_LOAD_RATE = 500_000;
@@ -51,7 +55,7 @@ public record FaultTest(
             run.startLoad(0);
             progress.println("The load started at " + Timestamps.toInstant(run.getStartMicros()));
             long endMicros = run.getStartMicros() + Timestamps.toMicros(minimumDuration);
-            FaultInjector injector = new FaultInjector(run, nodeFaults);
+            FaultInjector injector = new FaultInjector(run, nodeFaults, interval);
             ProgressMeter meter = new ProgressMeter(run);
             List<FaultWindow> windows = new ArrayList<>();
             injector.awaitRecovery();
@@ -60,7 +64,7 @@ public record FaultTest(
                     .toList();
             do {
                 for (Fault fault : round) {
-                    Thread.sleep(HEALTHY_PERIOD);
+                    Thread.sleep(interval);
                     progress.println("Injecting " + fault);
                     windows.add(injector.injectFault(fault));
                     reportProgress(meter);
