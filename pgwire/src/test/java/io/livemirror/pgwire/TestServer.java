@@ -66,7 +66,7 @@ final class TestServer implements AutoCloseable {
                 storage,
                 Throwable::printStackTrace));
         QueryService queries = addService(QueryService.start(
-                QueryServiceOptions.createDefault(directory.resolve("spill"), MEMORY_BYTES),
+                QueryServiceOptions.createDefault(directory.resolve("spill"), MEMORY_BYTES, 4),
                 transport,
                 host.getWatermarks(),
                 host));

@@ -14,13 +14,8 @@ public record QueryServiceOptions(
         Path spillDirectory, long memoryBytes, long queryMemoryBytes, int threadCount, int maxRunningQueries) {
     private static final int DEFAULT_MAX_RUNNING_QUERIES = 128;
 
-    public static QueryServiceOptions createDefault(Path spillDirectory, long memoryBytes) {
+    public static QueryServiceOptions createDefault(Path spillDirectory, long memoryBytes, int threadCount) {
         return new QueryServiceOptions(
-                spillDirectory,
-                memoryBytes,
-                memoryBytes / 4 * 3,
-                Integer.getInteger(
-                        "livemirror.queryThreads", Runtime.getRuntime().availableProcessors()),
-                DEFAULT_MAX_RUNNING_QUERIES);
+                spillDirectory, memoryBytes, memoryBytes / 4 * 3, threadCount, DEFAULT_MAX_RUNNING_QUERIES);
     }
 }

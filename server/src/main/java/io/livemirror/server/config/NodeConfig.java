@@ -33,6 +33,7 @@ public record NodeConfig(
         @Nullable Path objectDirectory,
         @Nullable S3Settings s3,
         long memoryBytes,
+        int queryThreadCount,
         @Nullable Path securityDirectory,
         Map<Integer, InetSocketAddress> peerAddresses) {
     public static final int DEFAULT_SQL_PORT = 5440;
@@ -40,6 +41,7 @@ public record NodeConfig(
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
     private static final int MAX_NODE_ID = 30_000;
+    private static final int MAX_THREAD_COUNT = 1024;
     private static final int MAX_PORT = 65_535;
 
     public static NodeConfig read(Path file) throws IOException {
@@ -63,6 +65,11 @@ public record NodeConfig(
                 isS3 ? null : directory.resolve(objectStore),
                 s3,
                 table.getValue("memory", NodeConfig::parseMemory, ByteSizes.parse(DEFAULT_MEMORY)),
+                table.getInteger(
+                        "query_threads",
+                        1,
+                        MAX_THREAD_COUNT,
+                        Runtime.getRuntime().availableProcessors()),
                 table.findValue("security_directory", directory::resolve),
                 readPeerAddresses(table.getTable("peer_addresses")));
         checkListenHost(table, config);

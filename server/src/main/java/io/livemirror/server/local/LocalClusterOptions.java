@@ -9,7 +9,7 @@ import java.util.Map;
  * How a {@link LocalCluster} starts its nodes.
  *
  * @param memory the bound of each node, such as {@code 4g}
- * @param cpuLists the CPUs of each node, by node id, in the format of {@code taskset}; an absent node is not pinned
+ * @param cpuLists the CPUs of each node, by node id, as comma-separated numbers; an absent node is not pinned
  * @param peerProxyPorts by node id, the loopback ports through which that node reaches others, by their node id
  * @param stopsWithCaller whether the nodes stop when this process exits, even if it is killed
  */

@@ -151,6 +151,13 @@ final class LocalNode {
         }
     }
 
+    /** The nodes share the machine. A thread for every core on each node would make them preempt each other. */
+    private int computeQueryThreadCount() {
+        String cpuList = options.cpuLists().get(id);
+        int coreCount = cpuList == null ? Runtime.getRuntime().availableProcessors() : cpuList.split(",", -1).length;
+        return Math.ceilDiv(coreCount, Math.ceilDiv(2 * options.nodeCount(), 3));
+    }
+
     private void writeConfig() throws IOException {
         Map<String, Object> config = new LinkedHashMap<>();
         config.put("node_id", id);
@@ -158,6 +165,7 @@ final class LocalNode {
         config.put("object_store", "../objects");
         config.put("sql_port", options.getSqlPort(id));
         config.put("memory", options.memory());
+        config.put("query_threads", computeQueryThreadCount());
         Map<Integer, String> peerAddresses = new TreeMap<>();
         options.peerProxyPorts()
                 .getOrDefault(id, Map.of())

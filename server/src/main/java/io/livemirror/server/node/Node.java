@@ -11,7 +11,6 @@ import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
-import io.livemirror.core.encoding.KernelWarmup;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.DirectoryObjectStore;
@@ -109,7 +108,8 @@ final class Node {
                 storage,
                 fatalErrorHandler));
         QueryService queries = addService(QueryService.start(
-                QueryServiceOptions.createDefault(directory.resolve("query-spill"), memory.getQueryBytes()),
+                QueryServiceOptions.createDefault(
+                        directory.resolve("query-spill"), memory.getQueryBytes(), config.queryThreadCount()),
                 transport,
                 host.getWatermarks(),
                 host));
@@ -125,7 +125,7 @@ final class Node {
                 catalogs, host, sql, new NodeMetrics(catalogs, host, storage, queries, sql, config.memoryBytes()));
         // Stops first, while the ingest port can still redirect senders to the new leaders.
         addService(host::transferLeaderships);
-        Thread.ofPlatform().daemon().name("kernel-warmup").start(KernelWarmup::compileKernels);
+        Warmup.start(catalogs.getCatalog(), sql);
     }
 
     private ObjectStore openObjectStore(DataDirectory directory) throws IOException {
