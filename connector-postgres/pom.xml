@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-cluster</artifactId>
+      <artifactId>livemirror-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -20,7 +20,7 @@ abstract class ServerTestBase {
 
     @BeforeEach
     void startServer() throws IOException {
-        server = createServer();
+        server = new TestServer(directory);
         client = server.connect();
     }
 
@@ -28,10 +28,6 @@ abstract class ServerTestBase {
     void stopServer() throws IOException {
         client.close();
         server.close();
-    }
-
-    TestServer createServer() throws IOException {
-        return new TestServer(directory);
     }
 
     /** Repeats a query on the superuser's connection until it returns {@code expectedRows}. */

@@ -7,7 +7,10 @@ import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
+import io.livemirror.core.type.DataType;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.pgwire.ddl.PostgresSourceConnector;
@@ -30,6 +33,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.CloseHelper;
 
 /** The production components of a one-node cluster, in the test's process. */
@@ -42,12 +47,9 @@ final class TestServer implements AutoCloseable {
     private final CatalogService catalogService;
     private final SqlService sqlService;
     private final int port;
+    private final List<String> connectorCalls = new CopyOnWriteArrayList<>();
 
     TestServer(Path directory) throws IOException {
-        this(directory, null);
-    }
-
-    TestServer(Path directory, PostgresSourceConnector connector) throws IOException {
         ObjectStore objectStore = new DirectoryObjectStore(directory.resolve("objects"));
         catalogService = new CatalogService(objectStore);
         catalogService.update(editor -> editor.putNode(new NodeDefinition(1, "127.0.0.1", 1, 2, 3, 4, "", false)));
@@ -72,13 +74,23 @@ final class TestServer implements AutoCloseable {
                 host));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         sqlService = addService(new SqlService(new SqlEnvironment(
-                catalogService, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));
+                catalogService,
+                queries,
+                host.getWatermarks(),
+                transport,
+                resources,
+                new RecordingConnector(),
+                Clock.SYSTEM)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));
     }
 
     /** Starts another listener for the same node, and returns its port. */
     int addListener(PgwireOptions options) throws IOException {
         return addService(new PgwireServer(sqlService, options)).getPort();
+    }
+
+    List<String> getConnectorCalls() {
+        return connectorCalls;
     }
 
     int getPort() {
@@ -115,5 +127,38 @@ final class TestServer implements AutoCloseable {
     private <T extends AutoCloseable> T addService(T service) {
         services.addFirst(service);
         return service;
+    }
+
+    /** Publishes one table, reports an error, and records its calls. */
+    private final class RecordingConnector implements PostgresSourceConnector {
+        @Override
+        public List<ConnectorStatus> listLocalStatuses() {
+            return catalogService.getCatalog().sources().values().stream()
+                    .filter(source -> source.postgres() != null)
+                    .map(source -> new ConnectorStatus(source.id(), null, 1024L, "invalid value 4711"))
+                    .toList();
+        }
+
+        @Override
+        public List<TableSchema> checkSource(String sourceName, String connectionUrl, String publicationName) {
+            connectorCalls.add("check " + sourceName);
+            return List.of(new TableSchema(
+                    0,
+                    1,
+                    "sales",
+                    "orders",
+                    List.of(new ColumnSchema(9, "id", DataType.BIGINT, false, null)),
+                    List.of(9)));
+        }
+
+        @Override
+        public void checkConnectionChange(int sourceId, String connectionUrl) {
+            connectorCalls.add("change");
+        }
+
+        @Override
+        public void releaseSource(int sourceId, String sourceName, String connectionUrl) {
+            connectorCalls.add("release " + connectionUrl);
+        }
     }
 }

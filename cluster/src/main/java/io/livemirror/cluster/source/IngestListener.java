@@ -4,6 +4,9 @@ import io.livemirror.core.error.LivemirrorException;
 
 /** Receives the results of one {@link IngestStream}. Calls come in order from the log thread and must not block. */
 public interface IngestListener {
+    /** Precedes {@link #onOpened} with the position that was saved with {@code savedSequence}. */
+    default void onResumePosition(SenderPosition position) {}
+
     /** The stream accepts batches. The sender continues with {@code savedSequence + 1}, or an earlier sequence. */
     void onOpened(long savedSequence, long watermarkMicros);
 

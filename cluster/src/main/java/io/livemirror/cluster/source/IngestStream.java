@@ -9,7 +9,12 @@ public interface IngestStream {
      * <p>Backpressure is the delay of {@link IngestListener#onSaved}: a sender bounds its unsaved bytes. A stream with
      * more than 64 MiB queued is rejected.
      */
-    void appendBatch(byte[] encodedBatch);
+    default void appendBatch(byte[] encodedBatch) {
+        appendBatch(encodedBatch, SenderPosition.NONE);
+    }
+
+    /** Also saves {@code position}, which follows the batch's last complete transaction or its heartbeat. */
+    void appendBatch(byte[] encodedBatch, SenderPosition position);
 
     /** Ends the stream. Queued complete transactions may still be saved. */
     void close();

@@ -10,6 +10,7 @@ import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,11 @@ class CatalogServiceTest {
                     new ColumnSchema(2, "price", DataType.ofNumeric(7, 3), true, "1.5"));
             editor.putTable(new TableDefinition(
                     new TableSchema(editor.allocateId(), 1, "public", "t", columns, List.of(1)), List.of(1), 3));
-            editor.createSource("shard", true, new PostgresOrigin("postgresql://localhost/db", "mirror"));
+            editor.createSource(
+                    "shard",
+                    true,
+                    new PostgresOrigin(
+                            "postgresql://localhost/db", "mirror", Map.of("load_connections", "4"), Map.of(3, 1)));
             editor.putView(new ViewDefinition(
                     editor.allocateId(), "public", "v", List.of("id"), "SELECT id FROM t", List.of(2)));
         });

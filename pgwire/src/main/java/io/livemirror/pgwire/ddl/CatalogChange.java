@@ -6,17 +6,11 @@ import java.util.function.Consumer;
 /**
  * The effect of one DDL statement. The edit runs on the transaction's private catalog when the statement executes, and
  * again on the newest catalog at commit, so it refers to objects by name and has no side effects.
- *
- * @param afterCommit work outside the catalog that must not happen if the transaction is rolled back
  */
-public record CatalogChange(String commandTag, Edit edit, Runnable afterCommit) {
+public record CatalogChange(String commandTag, Edit edit) {
     /** Validates a statement against the editor's catalog and applies it. */
     @FunctionalInterface
     public interface Edit {
         void apply(CatalogEditor editor, Consumer<String> notices);
-    }
-
-    CatalogChange(String commandTag, Edit edit) {
-        this(commandTag, edit, () -> {});
     }
 }

@@ -44,7 +44,7 @@ public final class DefinitionCompiler {
             requirePermission(statement, editor.getCatalog().roles().get(role.id()));
             change.edit().apply(editor, notices);
         };
-        return new CatalogChange(change.commandTag(), edit, change.afterCommit());
+        return new CatalogChange(change.commandTag(), edit);
     }
 
     private static void requirePermission(DefinitionStatement statement, @Nullable RoleDefinition role) {
@@ -71,7 +71,7 @@ public final class DefinitionCompiler {
             case ActivateSource activate -> SourceStatements.compileActivate(activate);
             case FinishSource finish -> SourceStatements.compileFinish(finish);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
-            case ReloadSourceTable reload -> sources.compileReload(reload, catalog, searchPath);
+            case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);
             case CreateRole create -> RoleStatements.compileCreate(create);
             case AlterRole alter -> RoleStatements.compileAlter(alter);
             case AlterRoleSetting alter -> RoleStatements.compileSetting(alter, context.getTimeZone());

@@ -34,9 +34,6 @@ public interface PostgresSourceConnector {
     /** Checks, before ALTER SOURCE ... CONNECTION, that the server at {@code connectionUrl} continues the history. */
     void checkConnectionChange(int sourceId, String connectionUrl);
 
-    /** Durably starts ALTER SOURCE ... RELOAD TABLE, or fails if the source does not publish {@code table}. */
-    void requestTableReload(int sourceId, TableSchema table);
-
     /** Drops the replication slot of a source that has been removed from the catalog, or finished. */
     void releaseSource(int sourceId, String sourceName, String connectionUrl);
 }

@@ -22,18 +22,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** The life cycle of sources: CREATE SOURCE, ALTER SOURCE, and the work that follows FINISH and DROP. */
 public final class SourceStatements {
     private static final long FINISH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private final @Nullable PostgresSourceConnector connector;
+    private final PostgresSourceConnector connector;
     private final ClusterWatermarks watermarks;
 
-    public SourceStatements(@Nullable PostgresSourceConnector connector, ClusterWatermarks watermarks) {
+    public SourceStatements(PostgresSourceConnector connector, ClusterWatermarks watermarks) {
         this.connector = connector;
         this.watermarks = watermarks;
     }
@@ -50,7 +51,7 @@ public final class SourceStatements {
             PostgresOrigin origin = previous.postgres();
             if (origin != null && (current == null || isFinishedNow)) {
                 try {
-                    getConnector().releaseSource(previous.id(), previous.name(), origin.connectionUrl());
+                    connector.releaseSource(previous.id(), previous.name(), origin.connectionUrl());
                 } catch (LivemirrorException exception) {
                     warnings.accept(exception.getMessage());
                 }
@@ -65,23 +66,24 @@ public final class SourceStatements {
                     SqlState.INVALID_NAME,
                     "source name \"" + name + "\" has a comma or outer spaces, so snapshot_sources could not list it");
         }
-        boolean staged = parseStagedOption(create.options());
+        boolean staged = parseOptions(create.options(), create.postgresUrl() != null);
         if (create.postgresUrl() != null && create.publication() == null) {
             throw new LivemirrorException(SqlState.SYNTAX_ERROR, "a source FROM POSTGRES needs PUBLICATION 'name'");
         }
         PostgresOrigin origin = create.postgresUrl() == null
                 ? null
-                : new PostgresOrigin(create.postgresUrl(), Objects.requireNonNull(create.publication()));
+                : new PostgresOrigin(
+                        create.postgresUrl(), Objects.requireNonNull(create.publication()), create.options(), Map.of());
         List<TableSchema> publishedTables = origin == null || catalog.findSource(name) != null
                 ? List.of()
-                : getConnector().checkSource(name, origin.connectionUrl(), origin.publicationName());
+                : connector.checkSource(name, origin.connectionUrl(), origin.publicationName());
         return new CatalogChange("CREATE SOURCE", (editor, notices) -> {
             if (editor.getCatalog().findSource(name) != null) {
                 CatalogObjects.reportDuplicate(
                         SqlState.DUPLICATE_OBJECT, "source", name, create.ifNotExists(), notices);
                 return;
             }
-            publishedTables.forEach(table -> createPublishedTable(editor, table, notices));
+            publishedTables.forEach(table -> addPublishedTable(editor, table, notices));
             editor.createSource(name, staged, origin);
         });
     }
@@ -101,21 +103,25 @@ public final class SourceStatements {
     }
 
     CatalogChange compileConnectionChange(SetSourceConnection change, Catalog catalog) {
-        getConnector()
-                .checkConnectionChange(getPostgresSource(catalog, change.name()).id(), change.postgresUrl());
+        connector.checkConnectionChange(
+                getPostgresSource(catalog, change.name()).id(), change.postgresUrl());
         return new CatalogChange("ALTER SOURCE", (editor, _) -> {
             SourceDefinition source = getPostgresSource(editor.getCatalog(), change.name());
-            String publicationName = Objects.requireNonNull(source.postgres()).publicationName();
-            editor.putSource(source.withPostgres(new PostgresOrigin(change.postgresUrl(), publicationName)));
+            editor.putSource(source.withPostgres(
+                    Objects.requireNonNull(source.postgres()).withConnectionUrl(change.postgresUrl())));
         });
     }
 
-    CatalogChange compileReload(ReloadSourceTable reload, Catalog catalog, SearchPath searchPath) {
-        int sourceId = getPostgresSource(catalog, reload.name()).id();
-        TableSchema table =
-                CatalogObjects.getTable(catalog, searchPath, reload.tableName()).schema();
-        return new CatalogChange(
-                "ALTER SOURCE", (_, _) -> {}, () -> getConnector().requestTableReload(sourceId, table));
+    static CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
+        return new CatalogChange("ALTER SOURCE", (editor, _) -> {
+            Catalog catalog = editor.getCatalog();
+            SourceDefinition source = getPostgresSource(catalog, reload.name());
+            int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
+                    .schema()
+                    .id();
+            editor.putSource(source.withPostgres(
+                    Objects.requireNonNull(source.postgres()).withReload(tableId)));
+        });
     }
 
     private static SourceDefinition getPostgresSource(Catalog catalog, String name) {
@@ -132,34 +138,40 @@ public final class SourceStatements {
         return source;
     }
 
-    private static void createPublishedTable(CatalogEditor editor, TableSchema published, Consumer<String> notices) {
-        Catalog catalog = editor.getCatalog();
-        TableDefinition existing = catalog.findTable(published.schemaName(), published.name());
-        if (existing != null) {
-            if (!listKeyColumnNames(existing.schema()).equals(listKeyColumnNames(published))) {
-                throw new LivemirrorException(
-                        SqlState.INVALID_TABLE_DEFINITION,
-                        "table %s has the primary key %s, but the source's is %s"
-                                .formatted(
-                                        published.formatName(),
-                                        listKeyColumnNames(existing.schema()),
-                                        listKeyColumnNames(published)));
-            }
-            return;
-        }
-        if (CatalogObjects.hasRelation(catalog, published.schemaName(), published.name())) {
-            CatalogObjects.reportDuplicate(SqlState.DUPLICATE_TABLE, "view", published.formatName(), false, notices);
+    /** Creates a table that a source publishes, and its schema. The ids in {@code published} are ignored. */
+    public static TableDefinition createPublishedTable(CatalogEditor editor, TableSchema published) {
+        if (CatalogObjects.hasRelation(editor.getCatalog(), published.schemaName(), published.name())) {
+            throw new LivemirrorException(
+                    SqlState.DUPLICATE_TABLE, "view " + published.formatName() + " already exists");
         }
         CatalogObjects.requireUserSchemaName(published.schemaName());
-        editor.addSchema(published.schemaName());
-        editor.putTable(TableEditor.createTable(
+        TableDefinition table = TableEditor.createTable(
                         editor.allocateId(),
                         published.schemaName(),
                         published.name(),
                         published.columns(),
                         listKeyColumnNames(published))
-                .build());
-        notices.accept("created table " + published.formatName());
+                .build();
+        editor.addSchema(published.schemaName());
+        editor.putTable(table);
+        return table;
+    }
+
+    private static void addPublishedTable(CatalogEditor editor, TableSchema published, Consumer<String> notices) {
+        TableDefinition existing = editor.getCatalog().findTable(published.schemaName(), published.name());
+        if (existing == null) {
+            notices.accept("created table "
+                    + createPublishedTable(editor, published).schema().formatName());
+        } else if (!Set.copyOf(listKeyColumnNames(existing.schema()))
+                .equals(Set.copyOf(listKeyColumnNames(published)))) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "table %s has the primary key %s, but the source's is %s"
+                            .formatted(
+                                    published.formatName(),
+                                    listKeyColumnNames(existing.schema()),
+                                    listKeyColumnNames(published)));
+        }
     }
 
     private static List<String> listKeyColumnNames(TableSchema table) {
@@ -168,14 +180,19 @@ public final class SourceStatements {
                 .toList();
     }
 
-    private static boolean parseStagedOption(Map<String, String> options) {
+    /** Validates all options, and returns whether the source is staged. */
+    private static boolean parseOptions(Map<String, String> options, boolean isPostgres) {
+        List<String> names = Stream.concat(
+                        Stream.of("staged"), isPostgres ? PostgresSourceOptions.NAMES.stream() : Stream.empty())
+                .toList();
         for (String name : options.keySet()) {
-            if (!name.equals("staged")) {
+            if (!names.contains(name)) {
                 throw new LivemirrorException(
                         SqlState.INVALID_PARAMETER_VALUE,
-                        "unrecognized source option \"" + name + "\"; expected staged");
+                        "unrecognized source option \"" + name + "\"; expected one of " + names);
             }
         }
+        PostgresSourceOptions.parse(options);
         return Settings.parseBooleanOption("staged", options.getOrDefault("staged", "false"));
     }
 
@@ -198,12 +215,5 @@ public final class SourceStatements {
                 return false;
             }
         }
-    }
-
-    private PostgresSourceConnector getConnector() {
-        if (connector == null) {
-            throw LivemirrorException.createUnsupported("a source FROM POSTGRES, on a node without the connector,");
-        }
-        return connector;
     }
 }

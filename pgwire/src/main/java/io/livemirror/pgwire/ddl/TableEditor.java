@@ -58,6 +58,10 @@ public final class TableEditor {
         return editor;
     }
 
+    public List<ColumnSchema> getColumns() {
+        return List.copyOf(columns);
+    }
+
     public boolean hasColumn(String columnName) {
         return columns.stream().anyMatch(column -> column.name().equals(columnName));
     }

@@ -39,6 +39,5 @@ record PendingDefinitions(Catalog base, Catalog catalog, List<CatalogChange> cha
             changes.forEach(change -> change.edit().apply(editor, _ -> {}));
         });
         service.sourceStatements.completeSourceChanges(Objects.requireNonNull(before.get()), after, warnings);
-        changes.forEach(change -> change.afterCommit().run());
     }
 }

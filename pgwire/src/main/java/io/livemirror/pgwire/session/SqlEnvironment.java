@@ -7,13 +7,11 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.pgwire.ddl.PostgresSourceConnector;
 import io.livemirror.pgwire.system.NodeResources;
 import io.livemirror.protocol.transport.Transport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The components of a node that SQL sessions use.
  *
  * @param transport the sessions take over its STATUS channel
- * @param connector null if the node cannot mirror PostgreSQL servers
  */
 public record SqlEnvironment(
         CatalogService catalogService,
@@ -21,5 +19,5 @@ public record SqlEnvironment(
         ClusterWatermarks watermarks,
         Transport transport,
         NodeResources resources,
-        @Nullable PostgresSourceConnector connector,
+        PostgresSourceConnector connector,
         Clock clock) {}

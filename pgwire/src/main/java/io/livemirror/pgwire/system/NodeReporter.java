@@ -1,6 +1,5 @@
 package io.livemirror.pgwire.system;
 
-import io.livemirror.pgwire.ddl.PostgresSourceConnector;
 import io.livemirror.pgwire.session.SqlEnvironment;
 import io.livemirror.pgwire.system.StatusMessage.NodeHealth;
 import io.livemirror.pgwire.system.StatusMessage.Report;
@@ -29,11 +28,11 @@ public final class NodeReporter {
 
     Report createReport(Request request) {
         Topic topic = request.topic();
-        PostgresSourceConnector connector = environment.connector();
+
         return new Report(
                 topic == Topic.NODE ? measureHealth() : null,
                 topic == Topic.STORES ? listTables() : Map.of(),
-                topic == Topic.STORES && connector != null ? connector.listLocalStatuses() : List.of(),
+                topic == Topic.STORES ? environment.connector().listLocalStatuses() : List.of(),
                 topic == Topic.SESSIONS ? sessions.listSessions() : List.of(),
                 topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
                 request.signal() == null ? null : sessions.applySignal(request.signal()));

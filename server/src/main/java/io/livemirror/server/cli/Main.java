@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             IngestCommand.class,
             SqlCommand.class,
+            SourceCommand.class,
             SecurityCommand.class,
             AdminCommand.class,
             ExportCommand.class,

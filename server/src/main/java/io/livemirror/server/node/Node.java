@@ -11,6 +11,7 @@ import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
+import io.livemirror.connector.postgres.PostgresConnector;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.DirectoryObjectStore;
@@ -113,9 +114,11 @@ final class Node {
                 transport,
                 host.getWatermarks(),
                 host));
+        PostgresConnector connector = addService(PostgresConnector.start(
+                config.node().id(), catalogs, host, objectStore, directory.resolve("load-spool")));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
-        SqlService sql = addService(new SqlService(
-                new SqlEnvironment(catalogs, queries, host.getWatermarks(), transport, resources, null, Clock.SYSTEM)));
+        SqlService sql = addService(new SqlService(new SqlEnvironment(
+                catalogs, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));
         addService(Balancer.start(
                 catalogs,
                 transport,

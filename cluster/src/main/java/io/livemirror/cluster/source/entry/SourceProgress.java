@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.entry;
 
+import io.livemirror.cluster.source.SenderPosition;
 import java.nio.ByteBuffer;
 
 /**
@@ -11,10 +12,15 @@ import java.nio.ByteBuffer;
  * @param contact the last time that a leader received a complete transaction or a heartbeat
  */
 public record SourceProgress(
-        long sequence, long commitMicros, long watermarkMicros, long changeCount, Contact contact) {
-    public static final SourceProgress INITIAL =
-            new SourceProgress(0, Long.MIN_VALUE, Long.MIN_VALUE, 0, new Contact(0, 0, Long.MIN_VALUE));
-    public static final int ENCODED_BYTES = 6 * Long.BYTES + Integer.BYTES;
+        long sequence,
+        long commitMicros,
+        long watermarkMicros,
+        long changeCount,
+        Contact contact,
+        SenderPosition position) {
+    public static final SourceProgress INITIAL = new SourceProgress(
+            0, Long.MIN_VALUE, Long.MIN_VALUE, 0, new Contact(0, 0, Long.MIN_VALUE), SenderPosition.NONE);
+    public static final int ENCODED_BYTES = 8 * Long.BYTES + Integer.BYTES;
 
     /**
      * A moment on the {@link SteadyClock} of {@code nodeId}, which is 0 before the first contact.
@@ -31,6 +37,7 @@ public record SourceProgress(
     public void encode(ByteBuffer target) {
         target.putLong(sequence).putLong(commitMicros).putLong(watermarkMicros).putLong(changeCount);
         target.putInt(contact.nodeId()).putLong(contact.steadyMicros()).putLong(contact.sourceClockMicros());
+        target.putLong(position.offset()).putLong(position.stateId());
     }
 
     public static SourceProgress decode(ByteBuffer source) {
@@ -39,6 +46,7 @@ public record SourceProgress(
                 source.getLong(),
                 source.getLong(),
                 source.getLong(),
-                new Contact(source.getInt(), source.getLong(), source.getLong()));
+                new Contact(source.getInt(), source.getLong(), source.getLong()),
+                new SenderPosition(source.getLong(), source.getLong()));
     }
 }

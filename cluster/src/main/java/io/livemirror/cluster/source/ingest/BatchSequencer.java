@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.ingest;
 
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
@@ -60,6 +61,10 @@ final class BatchSequencer {
         } else if (batch.heartbeatTimestamp() > latestMicros) {
             error = createFutureError("heartbeat timestamp", batch.heartbeatTimestamp());
         }
+        if (error != null && !valid.position().equals(SenderPosition.NONE)) {
+            // The position follows the whole batch, so it would be wrong for a part.
+            return new Result(List.of(), error);
+        }
         boolean hasFragment = error == null && batch.endsInsideTransaction() && startIndex < endIndex;
         int completeEndIndex = hasFragment ? endIndex - 1 : endIndex;
         List<SourceEntry.Changes> entries = new ArrayList<>(2);
@@ -92,7 +97,8 @@ final class BatchSequencer {
                     commitMicros,
                     watermarkMicros,
                     progress.changeCount() + changeCount,
-                    sourceClock.recordContact(receivedMicros, valid.receiptMicros()));
+                    sourceClock.recordContact(receivedMicros, valid.receiptMicros()),
+                    valid.position());
             entries.add(new SourceEntry.Changes(startIndex, completeEndIndex, false, floor, progress));
         }
         // A fragment gets its own entry, so that replay and checkpoints can stop before it.

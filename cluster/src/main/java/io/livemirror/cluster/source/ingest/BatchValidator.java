@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.ingest;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -20,7 +21,7 @@ public final class BatchValidator {
         this.catalogs = catalogs;
     }
 
-    ValidBatch validate(byte[] encoded, long receiptMicros, boolean keepsDecoded) {
+    ValidBatch validate(byte[] encoded, long receiptMicros, boolean keepsDecoded, SenderPosition position) {
         if (encoded.length > ChangeBatchCodec.MAX_BATCH_BYTES) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -40,7 +41,8 @@ public final class BatchValidator {
                 encoded,
                 catalogs.getCatalog(),
                 receiptMicros,
-                keepsDecoded ? batch : null);
+                keepsDecoded ? batch : null,
+                position);
     }
 
     private @Nullable TableSchema findSchema(int tableId, int minimumVersion) {

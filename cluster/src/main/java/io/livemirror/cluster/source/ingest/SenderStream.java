@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SteadyClock;
@@ -53,7 +54,7 @@ public final class SenderStream implements IngestStream {
     }
 
     @Override
-    public void appendBatch(byte[] encodedBatch) {
+    public void appendBatch(byte[] encodedBatch, SenderPosition position) {
         if (inputEnded) {
             return;
         }
@@ -65,7 +66,7 @@ public final class SenderStream implements IngestStream {
                         "the sender has more than %d bytes that are not saved".formatted(MAX_QUEUED_BYTES));
             }
             ValidBatch queued =
-                    validator.validate(encodedBatch, clock.getMicros(), byteCount <= MAX_DECODED_QUEUE_BYTES);
+                    validator.validate(encodedBatch, clock.getMicros(), byteCount <= MAX_DECODED_QUEUE_BYTES, position);
             submit(() -> batches.add(queued));
         } catch (LivemirrorException e) {
             inputEnded = true;
@@ -159,6 +160,7 @@ public final class SenderStream implements IngestStream {
         while (!acknowledgements.isEmpty() && acknowledgements.element().index() <= savedIndex) {
             Acknowledgement next = acknowledgements.remove();
             if (next.opens()) {
+                listener.onResumePosition(next.progress().position());
                 listener.onOpened(next.progress().sequence(), next.progress().watermarkMicros());
             } else {
                 latest = next;

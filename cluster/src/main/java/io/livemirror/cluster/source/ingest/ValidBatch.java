@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatch;
 import org.jspecify.annotations.Nullable;
@@ -18,4 +19,5 @@ record ValidBatch(
         byte[] encoded,
         Catalog catalog,
         long receiptMicros,
-        @Nullable ChangeBatch decoded) {}
+        @Nullable ChangeBatch decoded,
+        SenderPosition position) {}

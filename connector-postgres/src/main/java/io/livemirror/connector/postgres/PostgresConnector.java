@@ -1,0 +1,175 @@
+package io.livemirror.connector.postgres;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.PostgresOrigin;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.IngestService;
+import io.livemirror.connector.postgres.schema.MappingState;
+import io.livemirror.connector.postgres.schema.MappingStore;
+import io.livemirror.connector.postgres.session.SourceContext;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.SourceChecker;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.pgwire.ddl.PostgresSourceConnector;
+import io.livemirror.pgwire.ddl.PostgresSourceOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.IoUtil;
+
+/** Keeps a {@link SourceFollower} for each source FROM POSTGRES whose log this node holds, and serves their DDL. */
+public final class PostgresConnector implements PostgresSourceConnector, AutoCloseable {
+    private final int nodeId;
+    private final CatalogService catalogs;
+    private final IngestService log;
+    private final ObjectStore objectStore;
+    private final Path spoolDirectory;
+    private final Map<Integer, SourceFollower> followers = new ConcurrentHashMap<>();
+    private boolean isClosed;
+
+    private PostgresConnector(
+            int nodeId, CatalogService catalogs, IngestService log, ObjectStore objectStore, Path spoolDirectory) {
+        this.nodeId = nodeId;
+        this.catalogs = catalogs;
+        this.log = log;
+        this.objectStore = objectStore;
+        this.spoolDirectory = spoolDirectory;
+    }
+
+    /** Starts to follow the catalog. {@code spoolDirectory} is emptied. */
+    public static PostgresConnector start(
+            int nodeId, CatalogService catalogs, IngestService log, ObjectStore objectStore, Path spoolDirectory)
+            throws IOException {
+        IoUtil.delete(spoolDirectory.toFile(), true);
+        Files.createDirectories(spoolDirectory);
+        PostgresConnector connector = new PostgresConnector(nodeId, catalogs, log, objectStore, spoolDirectory);
+        catalogs.addListener(connector::updateFollowers);
+        return connector;
+    }
+
+    @Override
+    public List<ConnectorStatus> listLocalStatuses() {
+        List<ConnectorStatus> statuses = new ArrayList<>();
+        for (SourceFollower follower : followers.values()) {
+            ConnectorStatus status = follower.findStatus();
+            if (status != null) {
+                statuses.add(status);
+            }
+        }
+        return statuses;
+    }
+
+    @Override
+    public List<TableSchema> checkSource(String sourceName, String connectionUrl, String publicationName) {
+        SourceChecker.Report report =
+                SourceChecker.checkServer(new SourceServer(connectionUrl), List.of(publicationName));
+        if (!report.problems().isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "source \"" + sourceName + "\" cannot be mirrored:\n" + String.join("\n", report.problems()));
+        }
+        return report.tables().stream().map(PublishedTable::createSchema).toList();
+    }
+
+    /** Only the leader knows the saved position, so it checks the rest of the history when it connects. */
+    @Override
+    public void checkConnectionChange(int sourceId, String connectionUrl) {
+        SourceServer server = new SourceServer(connectionUrl);
+        try (SourceConnection control = server.connect(Purpose.CONTROL);
+                SourceConnection replication = server.connect(Purpose.REPLICATION)) {
+            MappingState state = new MappingStore(objectStore, sourceId).findNewestState();
+            if (state != null) {
+                state.identity().requireContinuation(replication, 1);
+                getSlot(sourceId).requireChangesAfter(control, Long.MAX_VALUE);
+            }
+        } catch (SQLException exception) {
+            throw server.convertFailure(exception);
+        } catch (IOException exception) {
+            throw new LivemirrorException(SqlState.IO_ERROR, "cannot read the source's state: " + exception, exception);
+        }
+    }
+
+    @Override
+    public void releaseSource(int sourceId, String sourceName, String connectionUrl) {
+        SourceServer server = new SourceServer(connectionUrl);
+        ReplicationSlot slot = getSlot(sourceId);
+        try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
+            slot.dropSlot(connection);
+        } catch (SQLException exception) {
+            throw new LivemirrorException(
+                    SqlState.CONNECTION_FAILURE,
+                    "the slot of source \"%s\" still retains WAL (%s); run SELECT pg_drop_replication_slot('%s') there"
+                            .formatted(
+                                    sourceName, server.convertFailure(exception).getMessage(), slot.name()));
+        }
+        try {
+            new MappingStore(objectStore, sourceId).deleteStatesBefore(Long.MAX_VALUE);
+        } catch (IOException exception) {
+            throw new LivemirrorException(
+                    SqlState.IO_ERROR, "cannot delete the source's state: " + exception, exception);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        followers.values().forEach(SourceFollower::stopSessions);
+        followers.clear();
+    }
+
+    private synchronized void updateFollowers(Catalog catalog) {
+        followers.entrySet().removeIf(entry -> {
+            SourceDefinition source = catalog.sources().get(entry.getKey());
+            boolean isCurrent = source != null
+                    && source.postgres() != null
+                    && isFollowedHere(source)
+                    && entry.getValue().usesConnection(source.postgres().connectionUrl());
+            if (!isCurrent) {
+                entry.getValue().stopSessions();
+            }
+            return !isCurrent;
+        });
+        for (SourceDefinition source : catalog.sources().values()) {
+            PostgresOrigin origin = source.postgres();
+            if (!isClosed && origin != null && isFollowedHere(source)) {
+                followers.computeIfAbsent(
+                        source.id(), _ -> new SourceFollower(createContext(source, origin), origin.connectionUrl()));
+            }
+        }
+    }
+
+    private boolean isFollowedHere(SourceDefinition source) {
+        return !source.finished() && source.placement().logNodeIds().contains(nodeId);
+    }
+
+    private SourceContext createContext(SourceDefinition source, PostgresOrigin origin) {
+        return new SourceContext(
+                source.id(),
+                source.name(),
+                new SourceServer(origin.connectionUrl()),
+                origin.publicationName(),
+                PostgresSourceOptions.parse(origin.options()),
+                getSlot(source.id()),
+                catalogs,
+                log,
+                new MappingStore(objectStore, source.id()),
+                spoolDirectory);
+    }
+
+    private ReplicationSlot getSlot(int sourceId) {
+        return ReplicationSlot.forSource(catalogs.getCatalog().clusterId(), sourceId);
+    }
+}

@@ -1,0 +1,114 @@
+package io.livemirror.connector.postgres;
+
+import static io.livemirror.connector.postgres.source.SourceConnection.quoteName;
+
+import io.livemirror.connector.postgres.source.PublishedColumn;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.execution.function.TextHash;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.postgresql.copy.CopyOut;
+
+/**
+ * Compares a table's rows on a source and in the mirror, by a checksum for each bucket of keys. The two snapshots are a few
+ * milliseconds apart, so a bucket counts as equal if it is in any of several rounds.
+ */
+public final class SourceComparer {
+    public static final int BUCKET_COUNT = 1 << 16;
+
+    private static final int MAX_ROUND_COUNT = 3;
+
+    /** The row counts of the last round, the buckets that differed in every round, and the columns that the mirror lacks. */
+    public record Result(
+            long sourceRowCount, long mirrorRowCount, int differentBucketCount, List<String> skippedColumnNames) {}
+
+    private record Digest(long rowCount, long[] bucketSums) {}
+
+    private final SourceConnection source;
+    private final SourceConnection mirror;
+
+    public SourceComparer(SourceConnection source, SourceConnection mirror, String sourceName) throws SQLException {
+        this.source = source;
+        this.mirror = mirror;
+        mirror.execute("SET TimeZone = 'UTC'; SET max_staleness = off; SET excluded_sources = ''");
+        mirror.queryText("SELECT set_config('snapshot_sources', ?, false)", sourceName);
+    }
+
+    public Result compareTable(PublishedTable table) throws SQLException {
+        Map<String, String> mirrorTypes = new HashMap<>();
+        mirror.queryRows(
+                "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = ?::regclass",
+                row -> String.valueOf(mirrorTypes.put(row.getString(1), row.getString(2))),
+                table.formatName());
+        List<String> sourceItems = new ArrayList<>();
+        List<String> mirrorItems = new ArrayList<>();
+        List<String> skippedNames = new ArrayList<>();
+        Comparator<PublishedColumn> keyFirst =
+                Comparator.comparing(column -> !table.keyNames().contains(column.name()));
+        for (PublishedColumn column : table.columns().stream().sorted(keyFirst).toList()) {
+            String type = mirrorTypes.get(column.name());
+            if (type == null) {
+                skippedNames.add(column.name());
+            } else {
+                mirrorItems.add(quoteName(column.name()));
+                sourceItems.add(
+                        quoteName(column.name()) + (type.equals(column.type().formatName()) ? "" : "::" + type));
+            }
+        }
+        String sourceQuery =
+                "SELECT %s FROM (%s) published".formatted(String.join(", ", sourceItems), table.formatQuery("true"));
+        String mirrorQuery = "SELECT %s FROM %s".formatted(String.join(", ", mirrorItems), table.formatName());
+        BitSet differentBuckets = new BitSet();
+        differentBuckets.set(0, BUCKET_COUNT);
+        for (int roundCount = 1; ; roundCount++) {
+            beginSnapshots(table, mirrorQuery);
+            Digest expected =
+                    computeDigest(source, sourceQuery, table.keyNames().size());
+            Digest actual = computeDigest(mirror, mirrorQuery, table.keyNames().size());
+            for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+                if (expected.bucketSums[bucket] == actual.bucketSums[bucket]) {
+                    differentBuckets.clear(bucket);
+                }
+            }
+            if (differentBuckets.isEmpty() || roundCount == MAX_ROUND_COUNT) {
+                return new Result(expected.rowCount, actual.rowCount, differentBuckets.cardinality(), skippedNames);
+            }
+        }
+    }
+
+    private void beginSnapshots(PublishedTable table, String mirrorQuery) throws SQLException {
+        source.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + table.formatRelation()
+                + " IN ACCESS SHARE MODE");
+        String timestamp = source.queryText("SELECT clock_timestamp()::text");
+        mirror.execute(
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL min_snapshot_timestamp = '%s'; SET LOCAL statement_timeout = '1min'; %s LIMIT 1; SET LOCAL statement_timeout = 0"
+                        .formatted(timestamp, mirrorQuery));
+    }
+
+    /** Reads the query's rows as COPY lines whose first fields are the key, and ends the transaction. */
+    private static Digest computeDigest(SourceConnection connection, String query, int keyCount) throws SQLException {
+        long[] bucketSums = new long[BUCKET_COUNT];
+        long rowCount = 0;
+        CopyOut copy = connection.getCopyManager().copyOut("COPY (" + query + ") TO STDOUT");
+        for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+            int keyLength = 0;
+            for (int tabCount = 0; keyLength < line.length && tabCount < keyCount; keyLength++) {
+                tabCount += line[keyLength] == '\t' ? 1 : 0;
+            }
+            CRC32C checksum = new CRC32C();
+            checksum.update(line);
+            bucketSums[Math.floorMod(TextHash.hashText(line, 0, keyLength), BUCKET_COUNT)] +=
+                    ((long) TextHash.hashText(line, 0, line.length) << 32) | checksum.getValue();
+            rowCount++;
+        }
+        connection.execute("ROLLBACK");
+        return new Digest(rowCount, bucketSums);
+    }
+}

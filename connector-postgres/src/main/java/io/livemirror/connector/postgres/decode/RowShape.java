@@ -1,0 +1,42 @@
+package io.livemirror.connector.postgres.decode;
+
+import io.livemirror.connector.postgres.source.PublishedColumn;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The names and types of a table's columns, which is all that pgoutput's Relation message says about them. */
+public record RowShape(List<Column> columns) {
+    /** A column's name and declared type. */
+    public record Column(String name, int typeOid, int typeModifier) {}
+
+    public static RowShape fromColumns(List<PublishedColumn> columns) {
+        return new RowShape(columns.stream()
+                .map(column -> new Column(column.name(), column.typeOid(), column.typeModifier()))
+                .toList());
+    }
+
+    /** Reads the part of a Relation message that follows the OID. */
+    public static RowShape readRelation(ByteBuffer message) {
+        readString(message); // The schema, the name and the replica identity come from the catalog instead.
+        readString(message);
+        message.get();
+        List<Column> columns = new ArrayList<>();
+        for (int count = message.getShort(); count > 0; count--) {
+            message.get();
+            columns.add(new Column(readString(message), message.getInt(), message.getInt()));
+        }
+        return new RowShape(columns);
+    }
+
+    /** Reads a string that ends with a zero byte. */
+    public static String readString(ByteBuffer message) {
+        int start = message.position();
+        int length = 0;
+        while (message.get() != 0) {
+            length++;
+        }
+        return new String(message.array(), message.arrayOffset() + start, length, StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,83 @@
+package io.livemirror.connector.postgres.decode;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.nio.ByteBuffer;
+
+/** One row's values in PostgreSQL's text format, as slices of the message that carried them. Reusable. */
+public final class TextTuple {
+    /** The lengths of a NULL, and of a TOAST value that an update did not change and does not send. */
+    static final int NULL = -1;
+
+    static final int UNCHANGED = -2;
+
+    private static final String COPY_ESCAPES = "btnvfr";
+
+    final int[] starts;
+    final int[] lengths;
+    byte[] data = {};
+
+    public TextTuple(int columnCount) {
+        starts = new int[columnCount];
+        lengths = new int[columnCount];
+    }
+
+    /** Reads pgoutput's TupleData. */
+    void readTupleData(ByteBuffer message) {
+        data = message.array();
+        requireColumnCount(message.getShort());
+        for (int index = 0; index < lengths.length; index++) {
+            byte kind = message.get();
+            if (kind == 't') {
+                lengths[index] = message.getInt();
+                starts[index] = message.arrayOffset() + message.position();
+                message.position(message.position() + lengths[index]);
+            } else {
+                lengths[index] = kind == 'n' ? NULL : UNCHANGED;
+            }
+        }
+    }
+
+    /** Takes the unchanged values that {@code oldTuple}, of the same message, has: its key, or all under REPLICA IDENTITY FULL. */
+    void fillUnchanged(TextTuple oldTuple) {
+        for (int index = 0; index < lengths.length; index++) {
+            if (lengths[index] == UNCHANGED && oldTuple.lengths[index] >= 0) {
+                starts[index] = oldTuple.starts[index];
+                lengths[index] = oldTuple.lengths[index];
+            }
+        }
+    }
+
+    /** Reads a line of COPY's text format, and removes its escapes in place. */
+    public void readCopyLine(byte[] line) {
+        data = line;
+        int columnCount = 0;
+        int readIndex = 0;
+        while (readIndex < line.length && columnCount < lengths.length) {
+            int start = readIndex;
+            int writeIndex = start;
+            boolean isNull = line[start] == '\\' && line[start + 1] == 'N';
+            for (byte character = line[readIndex++];
+                    character != '\t' && character != '\n';
+                    character = line[readIndex++]) {
+                if (character == '\\') {
+                    character = line[readIndex++];
+                    int controlIndex = COPY_ESCAPES.indexOf(character);
+                    character = controlIndex < 0 ? character : (byte) ('\b' + controlIndex);
+                }
+                line[writeIndex++] = character;
+            }
+            starts[columnCount] = start;
+            lengths[columnCount++] = isNull ? NULL : writeIndex - start;
+        }
+        requireColumnCount(readIndex < line.length ? columnCount + 1 : columnCount);
+    }
+
+    private void requireColumnCount(int columnCount) {
+        if (columnCount != lengths.length) {
+            throw new LivemirrorException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "the source sent %d columns, and %d were expected".formatted(columnCount, lengths.length));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.connector.postgres.schema.TableMapping;
+import io.livemirror.core.schema.TableSchema;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One published table during a session. The lock of {@link FollowedTables} guards it. */
+final class FollowedTable {
+    private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    TableMapping mapping;
+    /** Null if there is no mirrored table. */
+    @Nullable
+    TableSchema schema;
+    /** The load in progress, which receives the table's changes. */
+    @Nullable
+    TableLoad load;
+    /** The failure of the last load or change, until a load succeeds. */
+    @Nullable
+    String failure;
+
+    private long retryDelayNanos;
+    private long retryNanos = System.nanoTime();
+
+    FollowedTable(TableMapping mapping) {
+        this.mapping = mapping;
+    }
+
+    boolean canStartLoad() {
+        return schema != null
+                && !mapping.isLoaded()
+                && mapping.problem() == null
+                && System.nanoTime() - retryNanos >= 0;
+    }
+
+    /** Each further failure doubles the delay, because a load reads the whole table. */
+    void recordFailure(String message) {
+        failure = message;
+        retryDelayNanos = Math.clamp(retryDelayNanos * 2, FIRST_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+        retryNanos = System.nanoTime() + retryDelayNanos;
+    }
+
+    void clearFailure() {
+        failure = null;
+        retryDelayNanos = 0;
+        retryNanos = System.nanoTime();
+    }
+
+    void cancelLoad() {
+        if (load != null) {
+            load.cancelLoad();
+            load = null;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.cluster.source.IngestListener;
+import io.livemirror.cluster.source.IngestService;
+import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.protocol.change.BatchHeader;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends transactions to the source's log on this node, each batch with the position at which a later leader resumes.
+ * Nothing is resent: after any failure a new session streams again from the saved position. One thread at a time writes.
+ */
+final class LogWriter implements IngestListener, AutoCloseable {
+    private static final long MAX_UNSAVED_BYTES = 16 << 20;
+    /** A load keeps the log's queue short, because live changes wait in the same queue. */
+    private static final long MAX_UNSAVED_LOAD_BYTES = 1 << 20;
+
+    private static final int BATCH_OVERHEAD_BYTES = 1024;
+
+    private record UnsavedBatch(int byteCount, SenderPosition position) {}
+
+    private final IngestStream stream;
+    private final Consumer<@Nullable LivemirrorException> endListener;
+    private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
+    private final Queue<UnsavedBatch> unsavedBatches = new ArrayDeque<>();
+    private long unsavedBytes;
+    private long savedBatchCount;
+    private boolean isClosed;
+    private volatile SenderPosition savedPosition = SenderPosition.NONE;
+
+    private volatile SenderPosition position = SenderPosition.NONE;
+    private ChangeBatchBuilder builder = new ChangeBatchBuilder(0, this::appendBatch);
+    private long sequence;
+    private long timestampMicros;
+
+    /** {@code endListener} receives the log's rejection, or null when this node stops leading. It must not block. */
+    LogWriter(IngestService log, int sourceId, Consumer<@Nullable LivemirrorException> endListener) {
+        this.endListener = endListener;
+        stream = log.openStream(sourceId, this);
+    }
+
+    /** Blocks, and returns whether this node leads the source. */
+    boolean waitUntilOpened() {
+        return opened.join();
+    }
+
+    SenderPosition getSavedPosition() {
+        return savedPosition;
+    }
+
+    /** Returns the position after the last commit or heartbeat. */
+    SenderPosition getPosition() {
+        return position;
+    }
+
+    /** Sets the timestamp of the transactions that follow. A load's transactions keep the last one, which the log raises. */
+    void setTimestamp(long micros) {
+        timestampMicros = micros;
+    }
+
+    /** Returns the builder, inside a transaction. */
+    ChangeBatchBuilder getTransaction() {
+        if (!builder.isInTransaction()) {
+            builder.beginTransaction(++sequence, timestampMicros);
+        }
+        return builder;
+    }
+
+    /** Commits the transaction, if one was begun. */
+    void commit(SenderPosition nextPosition) {
+        position = nextPosition;
+        if (builder.isInTransaction()) {
+            builder.commit();
+        }
+    }
+
+    void sendHeartbeat(long micros) {
+        timestampMicros = micros;
+        builder.heartbeat(micros);
+    }
+
+    void waitForLoadCapacity() {
+        waitForUnsavedBytes(MAX_UNSAVED_LOAD_BYTES);
+    }
+
+    @Override
+    public void onResumePosition(SenderPosition resumePosition) {
+        savedPosition = resumePosition;
+        position = resumePosition;
+    }
+
+    @Override
+    public void onOpened(long savedSequence, long watermarkMicros) {
+        sequence = savedSequence;
+        timestampMicros = Math.max(watermarkMicros, 1);
+        builder = new ChangeBatchBuilder(savedSequence, this::appendBatch);
+        opened.complete(true);
+    }
+
+    @Override
+    public synchronized void onSaved(long savedSequence, long watermarkMicros, long batchCount) {
+        for (; savedBatchCount < batchCount; savedBatchCount++) {
+            UnsavedBatch batch = unsavedBatches.remove();
+            unsavedBytes -= batch.byteCount;
+            savedPosition = batch.position;
+        }
+        notifyAll();
+    }
+
+    @Override
+    public void onNotLeader(int leaderNodeId) {
+        endStream(null);
+    }
+
+    @Override
+    public void onRejected(LivemirrorException error) {
+        endStream(error);
+    }
+
+    @Override
+    public void close() {
+        opened.complete(false);
+        synchronized (this) {
+            isClosed = true;
+            notifyAll();
+        }
+        stream.close();
+    }
+
+    private void endStream(@Nullable LivemirrorException error) {
+        opened.complete(false);
+        endListener.accept(error);
+    }
+
+    private void appendBatch(BatchHeader header, byte[] encodedBatch) {
+        waitForUnsavedBytes(MAX_UNSAVED_BYTES);
+        UnsavedBatch batch = new UnsavedBatch(encodedBatch.length + BATCH_OVERHEAD_BYTES, position);
+        synchronized (this) {
+            unsavedBatches.add(batch);
+            unsavedBytes += batch.byteCount;
+        }
+        stream.appendBatch(encodedBatch, batch.position);
+    }
+
+    private synchronized void waitForUnsavedBytes(long maxByteCount) {
+        try {
+            while (!isClosed && unsavedBytes > maxByteCount) {
+                wait();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("the thread was interrupted");
+        }
+        if (isClosed) {
+            throw new CancellationException("the log stream is closed");
+        }
+    }
+}

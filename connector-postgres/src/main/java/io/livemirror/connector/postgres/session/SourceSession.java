@@ -1,0 +1,183 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.postgres.schema.MappingState;
+import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.ReplicationStream;
+import io.livemirror.connector.postgres.source.ServerIdentity;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.pgwire.ddl.PostgresSourceConnector.ConnectorStatus;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows a source from its saved position until this node stops leading it or anything fails. It has four threads: the
+ * stream, the heartbeats, the catalog poll and the loads. Nothing is repaired in place: the next session starts afresh.
+ */
+public final class SourceSession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
+    private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final SourceContext context;
+    private final SessionScope scope = new SessionScope();
+    private volatile boolean isLeading;
+    private volatile boolean hasProgressed;
+    private volatile @Nullable FollowedTables tables;
+    private volatile @Nullable TableLoad load;
+    private volatile @Nullable Long retainedWalBytes;
+
+    public SourceSession(SourceContext context) {
+        this.context = context;
+    }
+
+    /** Blocks until the session ends. Returns its failure, or null if it was stopped or this node does not lead. */
+    public @Nullable String runSession() throws InterruptedException {
+        try (scope) {
+            LogWriter log = scope.addResource(new LogWriter(context.log(), context.sourceId(), scope::endScope));
+            if (!log.waitUntilOpened()) {
+                return null;
+            }
+            isLeading = true;
+            scope.startThread(context.formatThreadName("stream"), () -> followStream(log));
+            Throwable failure = scope.waitForEnd();
+            return failure == null ? null : describeFailure(context, failure);
+        } catch (CancellationException _) {
+            return null;
+        }
+    }
+
+    public void stopSession() {
+        scope.close();
+    }
+
+    public boolean isLeading() {
+        return isLeading;
+    }
+
+    /** Returns whether the session has saved anything, which shows that an earlier session's failure is over. */
+    public boolean hasProgressed() {
+        return hasProgressed;
+    }
+
+    public ConnectorStatus getStatus(@Nullable String sessionError) {
+        FollowedTables current = tables;
+        TableLoad currentLoad = load;
+        String progress = null;
+        if (current == null) {
+            progress = sessionError == null ? "connecting" : null;
+        } else if (currentLoad != null) {
+            progress = "%s; %d tables remain".formatted(currentLoad.describeProgress(), current.getUnloadedCount());
+        }
+        return new ConnectorStatus(
+                context.sourceId(),
+                progress,
+                retainedWalBytes,
+                sessionError != null || current == null ? sessionError : current.getError());
+    }
+
+    static String describeFailure(SourceContext context, Throwable failure) {
+        return switch (failure) {
+            case SQLException exception ->
+                context.server().convertFailure(exception).getMessage();
+            case LivemirrorException exception -> exception.getMessage();
+            case IOException _, CancellationException _ -> failure.toString();
+            default -> {
+                LOGGER.error("The connector of source {} failed", context.sourceName(), failure);
+                yield "internal error: " + failure;
+            }
+        };
+    }
+
+    private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
+        SourceConnection control = connect(Purpose.CONTROL);
+        SourceConnection replication = connect(Purpose.REPLICATION);
+        SenderPosition position = log.getSavedPosition();
+        MappingState state = position.stateId() == 0 ? null : context.store().readState(position.stateId());
+        long startLsn = position.offset();
+        if (state == null) {
+            try (SourceConnection connection = connect(Purpose.BULK)) {
+                startLsn = context.slot().createSlot(connection);
+            }
+        } else {
+            state.identity().requireContinuation(replication, startLsn);
+            context.slot().terminateSender(control);
+            context.slot().requireChangesAfter(control, startLsn);
+        }
+        FollowedTables followed = new FollowedTables(context, log, ServerIdentity.read(replication), state);
+        SchemaWatcher watcher = new SchemaWatcher(context, followed, scope, control);
+        // The first position, and the start of every new table's load, precede the first heartbeat.
+        log.commit(new SenderPosition(startLsn, position.stateId()));
+        watcher.pollCatalog();
+        tables = followed;
+        long firstLsn = startLsn;
+        ReplicationStream stream = new ReplicationStream(
+                replication,
+                context.slot(),
+                context.publicationName(),
+                () -> Math.max(firstLsn, log.getSavedPosition().offset()));
+        LOGGER.info("Following source {} from PostgreSQL", context.sourceName());
+        scope.startThread(
+                context.formatThreadName("heartbeat"),
+                () -> HeartbeatEmitter.emitHeartbeats(
+                        connect(Purpose.CONTROL),
+                        context.slot(),
+                        context.options().heartbeatIntervalMicros() * 1000));
+        scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
+        scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
+        new StreamApplier(context, followed, watcher, scope).applyStream(stream);
+    }
+
+    private void watchSource(SchemaWatcher watcher, LogWriter log, long firstLsn)
+            throws SQLException, IOException, InterruptedException {
+        long cleanedStateId = 0;
+        while (true) {
+            retainedWalBytes = watcher.measureRetainedBytes();
+            scope.sleepNanos(CATALOG_POLL_NANOS);
+            SenderPosition saved = log.getSavedPosition();
+            hasProgressed = saved.offset() > firstLsn;
+            watcher.pollCatalog();
+            if (saved.stateId() != cleanedStateId) {
+                context.store().deleteStatesBefore(saved.stateId());
+                cleanedStateId = saved.stateId();
+            }
+        }
+    }
+
+    private void loadTables(FollowedTables followed) throws SQLException, IOException, InterruptedException {
+        while (true) {
+            if (followed.getUnloadedCount() > 0) {
+                followed.runLocked(scope, () -> load = startLoad(followed));
+            }
+            TableLoad started = load;
+            if (started == null) {
+                scope.sleepNanos(LOAD_POLL_NANOS);
+            } else {
+                started.runLoad();
+                load = null;
+            }
+        }
+    }
+
+    private @Nullable TableLoad startLoad(FollowedTables followed) throws IOException {
+        FollowedTable table = followed.findTableToLoad();
+        if (table == null || table.schema == null) {
+            return null;
+        }
+        // An earlier leader's attempt can have left rows.
+        followed.log.getTransaction().beginLoad(table.schema);
+        table.load = new TableLoad(context, followed, scope, table);
+        return table.load;
+    }
+
+    private SourceConnection connect(Purpose purpose) throws SQLException {
+        return scope.addResource(context.server().connect(purpose));
+    }
+}

@@ -1,0 +1,164 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.connector.postgres.decode.ChangeDecoder;
+import io.livemirror.connector.postgres.decode.RowConverter;
+import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.connector.postgres.source.XidSnapshot;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One attempt to load one table while the stream continues (journal/postgres-connector.md).
+ *
+ * <ol>
+ *   <li>The table's changes start to go to a spool file.
+ *   <li>Once every transaction that was running then has ended, a snapshot is taken. Each transaction is now either in
+ *       the snapshot, or still to arrive in the spool.
+ *   <li>The snapshot's rows are copied.
+ *   <li>The spooled transactions that the snapshot does not include are applied.
+ *   <li>The load ends when the spool is empty and the stream has passed every transaction of the snapshot.
+ * </ol>
+ */
+final class TableLoad {
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int DRAIN_CHANGE_COUNT = 2000;
+
+    private final SourceContext context;
+    private final FollowedTables tables;
+    private final SessionScope sessionScope;
+    private final FollowedTable table;
+    private final PublishedTable source;
+    private final RowConverter converter;
+    private final SessionScope scope = new SessionScope();
+    private final ChangeSpool spool;
+    private final TableCopier copier;
+    private volatile String phase = "waiting for the source's running transactions";
+    private long drainedWrittenCount;
+    private boolean isComplete;
+
+    /** The caller holds the lock, and makes this the table's load. */
+    TableLoad(SourceContext context, FollowedTables tables, SessionScope sessionScope, FollowedTable table)
+            throws IOException {
+        this.context = context;
+        this.tables = tables;
+        this.sessionScope = sessionScope;
+        this.table = table;
+        source = table.mapping.source();
+        converter = Objects.requireNonNull(table.mapping.findConverter(
+                RowShape.fromColumns(source.columns()), Objects.requireNonNull(table.schema)));
+        spool = new ChangeSpool(context.spoolDirectory());
+        copier = new TableCopier(context, source, converter, scope, tables.log, this::runLocked);
+    }
+
+    String describeProgress() {
+        return source.formatName() + ": " + phase + copier.describeProgress();
+    }
+
+    void deferChange(int xid, byte type, ByteBuffer body) throws IOException {
+        spool.writeChange(xid, type, body);
+    }
+
+    void cancelLoad() {
+        scope.endScope(null);
+    }
+
+    /** Blocks until the load has completed, failed or been canceled. */
+    void runLoad() throws InterruptedException, IOException, SQLException {
+        sessionScope.addResource(scope);
+        try (spool;
+                scope) {
+            scope.startThread(context.formatThreadName("load"), this::loadTable);
+            Throwable failure = scope.waitForEnd();
+            tables.runLocked(sessionScope, () -> {
+                if (failure != null && equals(table.load)) {
+                    tables.failTable(table, SourceSession.describeFailure(context, failure));
+                }
+            });
+        } finally {
+            sessionScope.removeResource(scope);
+        }
+    }
+
+    private void loadTable() throws SQLException, IOException, InterruptedException {
+        XidSnapshot snapshot;
+        long snapshotLsn;
+        try (SourceConnection connection = scope.addResource(context.server().connect(Purpose.BULK))) {
+            String lastXid = connection.queryText("SELECT pg_current_xact_id()");
+            while (!connection
+                    .queryText("SELECT (pg_snapshot_xmin(pg_current_snapshot()) > ?::xid8)::text", lastXid)
+                    .equals("true")) {
+                scope.sleepNanos(POLL_NANOS);
+            }
+            // The lock precedes the snapshot, because a table that is rewritten after a snapshot is empty for it.
+            connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
+                    + " IN ACCESS SHARE MODE");
+            Publication publication = Publication.readInTransaction(connection, context.publicationName());
+            if (!publication.tables().contains(source)) {
+                throw new LivemirrorException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "its definition changed as its load began, so the load will restart");
+            }
+            snapshot = publication.snapshot();
+            snapshotLsn = ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
+            phase = "copying";
+            copier.copyRows(connection);
+        }
+        phase = "applying the changes made during the copy";
+        ChangeDecoder decoder = new ChangeDecoder(converter);
+        while (!isComplete) {
+            tables.log.waitForLoadCapacity();
+            runLocked(() -> drainSpool(snapshot, snapshotLsn, decoder));
+            if (!isComplete && tables.log.getPosition().offset() < snapshotLsn) {
+                scope.sleepNanos(POLL_NANOS);
+            }
+        }
+        scope.endScope(null);
+    }
+
+    /** Applies more changes than have arrived since the previous call, so that the load ends at any change rate. */
+    private void drainSpool(XidSnapshot snapshot, long snapshotLsn, ChangeDecoder decoder) throws IOException {
+        long arrivedCount = drainedWrittenCount == 0 ? 0 : spool.getWrittenCount() - drainedWrittenCount;
+        drainedWrittenCount = spool.getWrittenCount();
+        for (long count = DRAIN_CHANGE_COUNT + arrivedCount; count > 0 && !spool.isEmpty(); count--) {
+            ChangeSpool.Change change = spool.readChange();
+            if (snapshot.includesTransaction(change.xid())) {
+                continue;
+            }
+            if (change.type() == ChangeSpool.OTHER_SHAPE) {
+                tables.invalidateTable(table, "its columns changed during a load");
+                return;
+            }
+            decoder.decodeChange(change.type(), change.body(), tables.log.getTransaction());
+        }
+        if (spool.isEmpty() && tables.log.getPosition().offset() >= snapshotLsn) {
+            tables.completeLoad(table, converter.getSchema());
+            isComplete = true;
+        }
+    }
+
+    /** Runs {@code action} as one transaction, unless the load has been canceled. An invalid row fails only this table. */
+    private void runLocked(FollowedTables.LockedAction action) throws IOException, SQLException {
+        tables.runLocked(sessionScope, () -> {
+            if (equals(table.load)) {
+                try {
+                    action.run();
+                } catch (LivemirrorException exception) {
+                    tables.failTable(table, exception.getMessage());
+                }
+            }
+        });
+        if (!isComplete) {
+            scope.requireActive();
+        }
+    }
+}

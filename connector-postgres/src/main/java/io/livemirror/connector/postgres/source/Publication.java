@@ -1,0 +1,165 @@
+package io.livemirror.connector.postgres.source;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import java.sql.Array;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of a publication, read from the source's catalog. It includes all DDL that {@code snapshot} includes. */
+public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
+    private static final String TABLES_QUERY = """
+            SELECT c.oid::int4, t.schemaname, t.tablename, c.relkind = 'p' AS is_partitioned, t.rowfilter, c.relreplident,
+                   NOT k.indimmediate AS is_deferrable,
+                   ARRAY(SELECT a.attname::text FROM unnest(k.indkey) WITH ORDINALITY u (attnum, n)
+                         JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = u.attnum
+                         WHERE u.n <= k.indnkeyatts ORDER BY u.n) AS key_names,
+                   concat(p.oid, ':', p.xmin,
+                          ARRAY(SELECT r.oid FROM pg_publication_rel r WHERE r.prpubid = p.oid
+                                AND (r.prrelid = c.oid OR r.prrelid IN (SELECT pg_partition_ancestors(c.oid))) ORDER BY 1),
+                          ARRAY(SELECT s.oid FROM pg_publication_namespace s
+                                WHERE s.pnpubid = p.oid AND s.pnnspid = c.relnamespace)) AS membership,
+                   ARRAY(SELECT l.oid || ':' || l.relfilenode FROM pg_class l WHERE l.relkind = 'r' AND l.oid = ANY (
+                         c.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE c.relkind = 'p'))) AS file_nodes
+            FROM pg_publication p
+            JOIN pg_publication_tables t ON t.pubname = p.pubname
+            JOIN pg_namespace n ON n.nspname = t.schemaname
+            JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
+            LEFT JOIN pg_index k ON k.indrelid = c.oid
+                 AND CASE c.relreplident WHEN 'i' THEN k.indisreplident ELSE k.indisprimary END
+            WHERE p.pubname = ? ORDER BY 2, 3""";
+
+    /** The recursion follows a domain to its base type. Before version 18, generated columns are listed but never sent. */
+    private static final String COLUMNS_QUERY = """
+            WITH RECURSIVE published AS (
+                SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text AS row_version,
+                       CASE WHEN a.atthasmissing THEN (a.attmissingval::text::text[])[1] END AS missing_value,
+                       a.atttypid AS base_oid, a.atttypmod AS base_modifier
+                FROM pg_publication_tables t
+                JOIN pg_namespace n ON n.nspname = t.schemaname
+                JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
+                JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = ANY (t.attnames) AND a.attnum > 0
+                WHERE t.pubname = ? AND NOT a.attisdropped
+                  AND (a.attgenerated = '' OR current_setting('server_version_num')::int >= 180000)
+                UNION ALL
+                SELECT attrelid, attnum, attname, atttypid, atttypmod, row_version, missing_value, y.typbasetype, y.typtypmod
+                FROM published JOIN pg_type y ON y.oid = base_oid AND y.typtype = 'd')
+            SELECT attrelid::int4, attnum, attname, atttypid::int4, atttypmod, row_version, missing_value, base_oid::int4,
+                   base_modifier,
+                   CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
+                        WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels
+            FROM published JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
+
+    /** Reads the publication in the connection's open REPEATABLE READ transaction. */
+    public static Publication readInTransaction(SourceConnection connection, String name) throws SQLException {
+        XidSnapshot snapshot = XidSnapshot.parse(connection.queryText("SELECT pg_current_snapshot()"));
+        requireAllOperations(connection, name);
+        Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();
+        connection.queryRows(
+                COLUMNS_QUERY,
+                row -> columnsByOid
+                        .computeIfAbsent(row.getInt("attrelid"), _ -> new ArrayList<>())
+                        .add(readColumn(row)),
+                name);
+        return new Publication(
+                connection.queryRows(
+                        TABLES_QUERY,
+                        row -> readTable(row, columnsByOid.getOrDefault(row.getInt("oid"), List.of())),
+                        name),
+                snapshot);
+    }
+
+    public static Publication read(SourceConnection connection, String name) throws SQLException {
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        try {
+            return readInTransaction(connection, name);
+        } finally {
+            connection.execute("ROLLBACK");
+        }
+    }
+
+    private static void requireAllOperations(SourceConnection connection, String name) throws SQLException {
+        List<Boolean> isComplete = connection.queryRows(
+                "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = ?",
+                row -> row.getBoolean(1),
+                name);
+        String quotedName = SourceConnection.quoteName(name);
+        if (isComplete.isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "publication %1$s does not exist; run CREATE PUBLICATION %1$s FOR TABLE ... on the source"
+                            .formatted(quotedName));
+        }
+        if (!isComplete.getFirst()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "publication %1$s omits some changes; run ALTER PUBLICATION %1$s SET (publish = 'insert, update, delete, truncate')"
+                            .formatted(quotedName));
+        }
+    }
+
+    private static PublishedColumn readColumn(ResultSet row) throws SQLException {
+        DataType type = mapType(row.getInt("base_oid"), row.getInt("base_modifier"));
+        return new PublishedColumn(
+                row.getInt("attnum"),
+                row.getString("attname"),
+                row.getInt("atttypid"),
+                row.getInt("atttypmod"),
+                type,
+                row.getString("missing_value"),
+                row.getString("row_version"),
+                readTexts(row.getArray("enum_labels")));
+    }
+
+    /** A type that mirrored tables do not have is mirrored as its text. */
+    private static DataType mapType(int oid, int modifier) {
+        DataType type = Objects.requireNonNullElse(DataType.findByOid(oid, modifier), DataType.TEXT);
+        return type.kind().isColumnKind() ? type : type.kind() == TypeKind.OID ? DataType.BIGINT : DataType.TEXT;
+    }
+
+    private static PublishedTable readTable(ResultSet row, List<PublishedColumn> columns) throws SQLException {
+        Map<Long, Long> fileNodes = new HashMap<>();
+        for (String entry : readTexts(row.getArray("file_nodes"))) {
+            String[] parts = entry.split(":", 2);
+            fileNodes.put(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+        }
+        List<String> keyNames = readTexts(row.getArray("key_names"));
+        return new PublishedTable(
+                row.getInt("oid"),
+                row.getString("schemaname"),
+                row.getString("tablename"),
+                row.getBoolean("is_partitioned"),
+                columns,
+                keyNames,
+                findKeyProblem(row, keyNames, columns),
+                row.getString("rowfilter"),
+                row.getString("membership"),
+                fileNodes);
+    }
+
+    private static @Nullable String findKeyProblem(ResultSet row, List<String> keyNames, List<PublishedColumn> columns)
+            throws SQLException {
+        if (keyNames.isEmpty()) {
+            return "has no key; add a PRIMARY KEY, set REPLICA IDENTITY USING INDEX, or remove it from the publication";
+        } else if (row.getBoolean("is_deferrable")) {
+            return "has a deferrable primary key, whose changes cannot be replayed in order; recreate it as NOT DEFERRABLE";
+        } else if (row.getString("relreplident").equals("n")) {
+            return "has REPLICA IDENTITY NOTHING; set it to DEFAULT";
+        } else if (!columns.stream().map(PublishedColumn::name).toList().containsAll(keyNames)) {
+            return "does not publish all of its key " + keyNames + "; add those columns to the publication";
+        }
+        return null;
+    }
+
+    private static List<String> readTexts(@Nullable Array array) throws SQLException {
+        return array == null ? List.of() : List.of((String[]) array.getArray());
+    }
+}

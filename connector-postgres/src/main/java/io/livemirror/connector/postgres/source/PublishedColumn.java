@@ -1,0 +1,25 @@
+package io.livemirror.connector.postgres.source;
+
+import io.livemirror.core.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A published column.
+ *
+ * @param number its {@code attnum}, which survives a rename and is never reused
+ * @param typeOid with {@code typeModifier}, the declared type, as Relation messages name it
+ * @param type the type that mirrors it
+ * @param missingValue the text of the value that rows older than the column have, or null for NULL
+ * @param rowVersion the {@code xmin} of its {@code pg_attribute} row, which any ALTER of the column changes
+ * @param enumLabels {@code oid:label} for each value, if the type is an enum or an array of one
+ */
+public record PublishedColumn(
+        int number,
+        String name,
+        int typeOid,
+        int typeModifier,
+        DataType type,
+        @Nullable String missingValue,
+        String rowVersion,
+        List<String> enumLabels) {}

@@ -1,0 +1,130 @@
+package io.livemirror.connector.postgres.source;
+
+import io.livemirror.core.error.LivemirrorException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks a server's settings, privileges and keys without changing anything. */
+public final class SourceChecker {
+    private static final int MIN_MAJOR_VERSION = 15;
+
+    /**
+     * The result of a check. Each message says how to fix what it reports.
+     *
+     * @param problems what prevents mirroring
+     */
+    public record Report(List<String> problems, List<String> warnings, List<PublishedTable> tables) {}
+
+    private final SourceConnection connection;
+    private final Report report = new Report(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+
+    private SourceChecker(SourceConnection connection) {
+        this.connection = connection;
+    }
+
+    /** Checks the server, and each of {@code publicationNames}, or every publication if there are none. */
+    public static Report checkServer(SourceServer server, List<String> publicationNames) {
+        try (SourceConnection connection = server.connect(SourceServer.Purpose.CONTROL)) {
+            SourceChecker checker = new SourceChecker(connection);
+            if (connection.getMajorVersion() < MIN_MAJOR_VERSION) {
+                checker.report.problems.add(
+                        "the server is PostgreSQL " + connection.getMajorVersion() + "; upgrade it to 15 or later");
+                return checker.report;
+            }
+            checker.checkSettings();
+            if (checker.report.problems.isEmpty()) {
+                checker.checkReplicationLogin(server);
+            }
+            checker.checkPublications(publicationNames);
+            return checker.report;
+        } catch (SQLException exception) {
+            throw server.convertFailure(exception);
+        }
+    }
+
+    private void checkSettings() throws SQLException {
+        requireCondition(
+                "NOT pg_is_in_recovery()",
+                "the server is a standby, which cannot write heartbeats; connect to the primary");
+        requireCondition(
+                "current_setting('wal_level') = 'logical'",
+                "wal_level is not logical; run ALTER SYSTEM SET wal_level = logical, and restart the server");
+        requireCondition(
+                "(SELECT count(*) FROM pg_replication_slots) < current_setting('max_replication_slots')::int",
+                "no replication slot is free; raise max_replication_slots, and restart the server");
+        requireCondition(
+                "(SELECT count(*) FROM pg_stat_replication) < current_setting('max_wal_senders')::int",
+                "no WAL sender is free; raise max_wal_senders, and restart the server");
+        requireCondition(
+                "(SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message')",
+                "the role cannot write heartbeats; grant it EXECUTE on pg_logical_emit_message");
+        if (testCondition("current_setting('max_slot_wal_keep_size') = '-1'")) {
+            report.warnings.add(
+                    "max_slot_wal_keep_size is unlimited, so a stopped mirror can fill the source's disk; set a limit");
+        }
+    }
+
+    /** Hosted services grant replication through their own roles, so only a login shows whether the role has it. */
+    private void checkReplicationLogin(SourceServer server) throws SQLException {
+        try {
+            server.connect(SourceServer.Purpose.REPLICATION).close();
+        } catch (SQLException exception) {
+            report.problems.add("the role cannot open a replication connection (%s); run ALTER ROLE %s REPLICATION"
+                    .formatted(
+                            String.valueOf(exception.getMessage())
+                                    .lines()
+                                    .findFirst()
+                                    .orElse(""),
+                            connection.queryText("SELECT quote_ident(current_user)")));
+        }
+    }
+
+    private void checkPublications(List<String> publicationNames) throws SQLException {
+        List<String> names = publicationNames.isEmpty()
+                ? connection.queryRows("SELECT pubname FROM pg_publication ORDER BY 1", row -> row.getString(1))
+                : publicationNames;
+        if (names.isEmpty()) {
+            report.problems.add("the database has no publication; run CREATE PUBLICATION mirror FOR TABLE ...");
+        }
+        for (String name : names) {
+            try {
+                for (PublishedTable table : Publication.read(connection, name).tables()) {
+                    checkTable(table);
+                }
+            } catch (LivemirrorException exception) {
+                report.problems.add(exception.getMessage());
+            }
+        }
+    }
+
+    private void checkTable(PublishedTable table) throws SQLException {
+        report.tables.add(table);
+        if (table.keyProblem() != null) {
+            report.problems.add("table " + table.formatName() + " " + table.keyProblem());
+        }
+        // A load reads the system column ctid, which column privileges do not cover.
+        if (!testCondition(
+                "has_schema_privilege(?, 'USAGE') AND has_table_privilege(?::int4::oid, 'SELECT')",
+                table.schemaName(),
+                table.oid())) {
+            report.problems.add("the role cannot read table %s; grant it SELECT, and USAGE on the schema"
+                    .formatted(table.formatName()));
+        } else if (testCondition("row_security_active(?::int4::oid)", table.oid())) {
+            report.problems.add(
+                    "row security hides rows of table %s; give the role BYPASSRLS".formatted(table.formatName()));
+        }
+    }
+
+    private void requireCondition(String condition, String problem) throws SQLException {
+        if (!testCondition(condition)) {
+            report.problems.add(problem);
+        }
+    }
+
+    private boolean testCondition(String condition, Object... parameters) throws SQLException {
+        return connection
+                .queryRows("SELECT " + condition, row -> row.getBoolean(1), parameters)
+                .getFirst();
+    }
+}

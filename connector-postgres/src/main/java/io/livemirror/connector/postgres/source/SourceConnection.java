@@ -1,0 +1,76 @@
+package io.livemirror.connector.postgres.source;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.slf4j.LoggerFactory;
+
+/** A connection to a source. Any thread may close it, which fails the call that another thread is blocked in. */
+public final class SourceConnection implements AutoCloseable {
+    /** Converts the current row of a result. */
+    @FunctionalInterface
+    public interface RowReader<T> {
+        T readRow(ResultSet row) throws SQLException;
+    }
+
+    private final Connection connection;
+
+    public SourceConnection(Connection connection) {
+        this.connection = connection;
+    }
+
+    public static String quoteName(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    public int getMajorVersion() throws SQLException {
+        return connection.getMetaData().getDatabaseMajorVersion();
+    }
+
+    public CopyManager getCopyManager() throws SQLException {
+        return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    public void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            statement.execute(sql);
+        }
+    }
+
+    public <T> List<T> queryRows(String sql, RowReader<T> reader, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+            }
+            List<T> rows = new ArrayList<>();
+            try (ResultSet result = statement.executeQuery()) {
+                while (result.next()) {
+                    rows.add(reader.readRow(result));
+                }
+            }
+            return rows;
+        }
+    }
+
+    /** Returns the first column of a query that has one row. */
+    public String queryText(String sql, Object... parameters) throws SQLException {
+        return queryRows(sql, row -> String.valueOf(row.getString(1)), parameters)
+                .getFirst();
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.abort(Runnable::run);
+        } catch (SQLException exception) {
+            LoggerFactory.getLogger(SourceConnection.class).debug("Cannot close a source connection", exception);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.livemirror.connector.postgres.source;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.Driver;
+
+/** Opens connections to the server of a libpq URL. Nothing that it returns or throws contains the password. */
+public final class SourceServer {
+    private static final String HOST = "(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::\\d{1,5})?";
+    private static final Pattern URL = Pattern.compile(
+            "postgres(?:ql)?://(?:([^:@/]*)(?::([^/]*))?@)?(" + HOST + "(?:," + HOST + ")*)(?:/([^?@]*))?(?:\\?(.*))?");
+    /** Other driver properties are refused, because some of them load classes. */
+    private static final Map<String, String> PROPERTY_NAMES = Map.of(
+            "user",
+            "user",
+            "password",
+            "password",
+            "sslmode",
+            "sslmode",
+            "sslrootcert",
+            "sslrootcert",
+            "sslcert",
+            "sslcert",
+            "sslkey",
+            "sslkey",
+            "sslpassword",
+            "sslpassword",
+            "channel_binding",
+            "channelBinding",
+            "connect_timeout",
+            "connectTimeout");
+    /** They make the text of every value exact and the same on each connection, and keep policies from hiding rows. */
+    private static final String SESSION_SETTINGS = """
+            SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
+            SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off; SET statement_timeout = 0;
+            SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0; SET synchronous_commit = local;
+            SET default_transaction_isolation = 'read committed'; SET jit = off""";
+
+    private static final int SOCKET_TIMEOUT_SECONDS = 60;
+
+    /** What a connection is for. Only a BULK connection may be silent for longer than the socket timeout. */
+    public enum Purpose {
+        CONTROL,
+        BULK,
+        REPLICATION
+    }
+
+    private final String address;
+    private final String jdbcUrl;
+    private final Properties properties = new Properties();
+
+    public SourceServer(String url) {
+        Matcher matcher = URL.matcher(url.strip());
+        if (!matcher.matches()) {
+            throw createInvalidUrl(
+                    "expected postgresql://user:password@host:port/database, with special characters percent-encoded");
+        }
+        String database = matcher.group(4) == null ? "" : matcher.group(4);
+        address = matcher.group(3) + "/" + decodeText(database);
+        jdbcUrl = "jdbc:postgresql://" + matcher.group(3) + "/" + database.replace("+", "%2B");
+        properties.setProperty("ApplicationName", "livemirror");
+        properties.setProperty("tcpKeepAlive", "true");
+        properties.setProperty("loginTimeout", "20");
+        if (matcher.group(3).contains(",")) {
+            properties.setProperty("targetServerType", "primary");
+        }
+        if (matcher.group(1) != null) {
+            properties.setProperty("user", decodeText(matcher.group(1)));
+        }
+        if (matcher.group(2) != null) {
+            properties.setProperty("password", decodeText(matcher.group(2)));
+        }
+        for (String parameter :
+                matcher.group(5) == null ? new String[0] : matcher.group(5).split("&", -1)) {
+            String[] nameAndValue = parameter.split("=", 2);
+            String name = PROPERTY_NAMES.get(nameAndValue[0]);
+            if (name == null || nameAndValue.length < 2) {
+                throw createInvalidUrl("its parameters must be among " + new TreeSet<>(PROPERTY_NAMES.keySet()));
+            }
+            properties.setProperty(name, decodeText(nameAndValue[1]));
+        }
+    }
+
+    public SourceConnection connect(Purpose purpose) throws SQLException {
+        Properties all = new Properties();
+        all.putAll(properties);
+        all.setProperty("socketTimeout", Integer.toString(purpose == Purpose.BULK ? 0 : SOCKET_TIMEOUT_SECONDS));
+        if (purpose == Purpose.REPLICATION) {
+            all.setProperty("replication", "database");
+            all.setProperty("preferQueryMode", "simple");
+            all.setProperty("assumeMinServerVersion", "10");
+        }
+        Connection connection = new Driver().connect(jdbcUrl, all);
+        SourceConnection source =
+                new SourceConnection(Objects.requireNonNull(connection, "the driver refused the URL"));
+        try {
+            source.execute(SESSION_SETTINGS);
+            if (source.getMajorVersion() >= 17) {
+                source.execute("SET transaction_timeout = 0");
+            }
+        } catch (SQLException exception) {
+            source.close();
+            throw exception;
+        }
+        return source;
+    }
+
+    /** Returns an error that names this server and keeps its SQLSTATE. */
+    public LivemirrorException convertFailure(SQLException failure) {
+        SqlState state = SqlState.fromCode(String.valueOf(failure.getSQLState()));
+        boolean describesThisCluster = state == SqlState.INTERNAL_ERROR
+                || state == SqlState.ADMIN_SHUTDOWN
+                || state == SqlState.SNAPSHOT_TOO_OLD;
+        return new LivemirrorException(
+                describesThisCluster ? SqlState.CONNECTION_FAILURE : state,
+                "PostgreSQL at " + address + ": " + failure.getMessage());
+    }
+
+    private static String decodeText(String text) {
+        try {
+            return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException _) {
+            throw createInvalidUrl("% must be followed by two hexadecimal digits");
+        }
+    }
+
+    private static LivemirrorException createInvalidUrl(String cause) {
+        return new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "invalid PostgreSQL URL: " + cause);
+    }
+}

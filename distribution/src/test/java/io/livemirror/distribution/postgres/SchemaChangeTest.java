@@ -1,0 +1,137 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** DDL on the sources. A change that follows the DDL must never be visible with the rows from before it. */
+class SchemaChangeTest extends MirrorTestBase {
+    private static final int ROW_COUNT = 200;
+    private static final String CREATE_TABLE = """
+            CREATE TYPE mood AS ENUM ('sad', 'ok');
+            CREATE TABLE item (id int PRIMARY KEY, code varchar(4) NOT NULL, amount int, m mood, old text);
+            INSERT INTO item SELECT i, 'c', i, 'ok', 'x' FROM generate_series(1, %d) i""".formatted(ROW_COUNT);
+    private static final String TOUCH_ROW = "UPDATE item SET id = id WHERE id = 1";
+
+    @BeforeEach
+    void mirrorTable() throws Exception {
+        shard.execute(CREATE_TABLE);
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @Test
+    void shardsMigrateAtDifferentTimesWithoutAReload() throws Exception {
+        Shard second = createShard();
+        second.execute(CREATE_TABLE);
+        cluster.execute(second.formatCreateSource());
+        assertEqualAfterLoad(second, "TABLE item");
+        String migration = """
+                ALTER TABLE item ADD priority int NOT NULL DEFAULT 5, DROP old, ALTER code TYPE varchar(20), ALTER code DROP NOT NULL;
+                ALTER TABLE item RENAME amount TO total;
+                INSERT INTO item VALUES (-1, 'a longer code', 7, 'sad', 9), (-2, NULL, 8, 'ok', 1)""";
+        shard.execute(migration);
+        assertEqualNow(shard, "TABLE item");
+
+        second.execute("INSERT INTO item VALUES (-5, 'new', 3, 'ok', 'y'); UPDATE item SET amount = 0 WHERE id = 2");
+        assertThat(queryMirror(second, "SELECT id, total, priority FROM item WHERE id IN (-5, 2)"))
+                .containsExactlyInAnyOrder("-5|3|5", "2|0|5");
+        second.execute(migration);
+        assertEqualNow(second, "TABLE item");
+        assertThat(countChanges(shard) + countChanges(second)).isLessThan(2 * ROW_COUNT + 100);
+    }
+
+    @Test
+    void ddlThatSendsNoRowsReloadsTheTable() throws Exception {
+        for (String ddl : new String[] {
+            "ALTER TABLE item ALTER amount TYPE int USING amount * 2",
+            "ALTER TABLE item ALTER amount TYPE bigint USING amount * 10000000000",
+            "ALTER TABLE item ADD noise float8 DEFAULT random()",
+            "ALTER TABLE item DROP noise, ADD noise float8 DEFAULT 1",
+            "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'; ALTER TABLE item SET (fillfactor = 90)",
+            "ALTER TABLE item RENAME amount TO spare; ALTER TABLE item RENAME id TO id2; ALTER TABLE item RENAME id2 TO id; ALTER TABLE item RENAME spare TO amount",
+            "CREATE TABLE next (LIKE item INCLUDING ALL); INSERT INTO next SELECT * FROM item WHERE id < 10; DROP TABLE item; ALTER TABLE next RENAME TO item"
+        }) {
+            shard.execute(ddl + "; " + TOUCH_ROW);
+            assertEqualAfterLoad(shard, "TABLE item");
+        }
+    }
+
+    @Test
+    void ddlOnAnIdleTableIsNoticed() throws Exception {
+        shard.execute("ALTER TABLE item ADD label text DEFAULT 'none'");
+        waitUntilEqual(shard, "TABLE item");
+        shard.execute("ALTER TABLE item ALTER amount TYPE int USING -amount");
+        waitUntilEqual(shard, "TABLE item");
+        shard.execute("CREATE TABLE added (id int PRIMARY KEY); INSERT INTO added VALUES (1)");
+        waitUntilEqual(shard, "TABLE added");
+    }
+
+    @Test
+    void maintenanceCausesNoReload() throws Exception {
+        shard.execute(
+                "VACUUM FULL item",
+                "ANALYZE item",
+                "CREATE INDEX ON item (code)",
+                "ALTER TYPE mood ADD VALUE 'glad'",
+                "UPDATE item SET m = 'glad' WHERE id = 1");
+        assertEqualNow(shard, "TABLE item");
+        assertThat(countChanges(shard)).isLessThan(ROW_COUNT + 100);
+    }
+
+    @Test
+    void differentDefaultsOnTwoShardsAreBothRight() throws Exception {
+        Shard second = createShard();
+        second.execute(CREATE_TABLE);
+        cluster.execute(second.formatCreateSource());
+        assertEqualAfterLoad(second, "TABLE item");
+        for (Shard migrated : new Shard[] {shard, second}) {
+            migrated.execute("ALTER TABLE item ADD migrated_at timestamptz DEFAULT now(); " + TOUCH_ROW);
+            assertEqualAfterLoad(migrated, "TABLE item");
+        }
+        assertEqualNow(shard, "TABLE item");
+    }
+
+    @Test
+    void partitionChangesAreFollowed() throws Exception {
+        shard.execute("""
+                CREATE TABLE event (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day);
+                CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1); CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2);
+                INSERT INTO event VALUES (1, 1), (2, 2)""");
+        waitUntilEqual(shard, "TABLE event");
+        for (String ddl : new String[] {
+            "TRUNCATE event_1",
+            "CREATE TABLE event_3 (LIKE event INCLUDING ALL); INSERT INTO event_3 VALUES (3, 3); ALTER TABLE event ATTACH PARTITION event_3 FOR VALUES IN (3)",
+            "DROP TABLE event_2"
+        }) {
+            shard.execute(ddl);
+            waitUntilEqual(shard, "TABLE event");
+        }
+    }
+
+    @Test
+    void incompatibleChangeFailsItsTableAloneUntilTheMirrorIsAltered() throws Exception {
+        shard.execute("CREATE TABLE other (id int PRIMARY KEY)");
+        waitUntilEqual(shard, "TABLE other");
+        shard.execute("ALTER TABLE item ALTER amount TYPE text; INSERT INTO other VALUES (1); " + TOUCH_ROW);
+        assertTableFails(shard, "item", "from type integer to text");
+        assertEqualNow(shard, "TABLE other");
+        cluster.execute("ALTER TABLE item DROP amount; ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        waitUntilEqual(shard, "SELECT id, amount FROM item");
+
+        shard.execute("ALTER TABLE item DROP CONSTRAINT item_pkey, ADD PRIMARY KEY (id, code)");
+        assertTableFails(shard, "item", "is not the primary key");
+    }
+
+    @Test
+    void droppedTableFailsUntilItsRowsAreRemoved() throws Exception {
+        shard.execute("DROP TABLE item");
+        assertTableFails(shard, "item", "no longer published");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        waitUntil(() ->
+                assertThat(queryMirror(shard, "SELECT count(*) FROM item")).containsExactly("0"));
+        assertThat(queryStatus(shard, "error")).isEqualTo("null");
+    }
+}

@@ -1,0 +1,134 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.CommandResult;
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.TestPostgres;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checking, staging, moving, comparing, finishing and dropping a source, and the loss of its slot. */
+class SourceLifeCycleTest extends MirrorTestBase {
+    private static final String COUNT_SLOTS =
+            "SELECT count(*) FROM pg_replication_slots WHERE database = current_database()";
+
+    @BeforeEach
+    void createTable() throws Exception {
+        shard.execute("CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item VALUES (1, 'a'), (2, 'b')");
+    }
+
+    @Test
+    void checkNamesEachProblemAndItsFix() throws Exception {
+        assertThat(Commands.runLivemirror("source", "check", shard.formatUrl()).requireSuccess())
+                .contains("Published tables: 1");
+        shard.execute(
+                "CREATE TABLE keyless (id int); CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE); CREATE USER weak");
+        String url = shard.formatUrl().replace("postgres:", "weak:");
+        assertThat(Commands.runLivemirror("source", "check", url).requireFailure())
+                .contains("\"keyless\" has no key", "NOT DEFERRABLE", "ALTER ROLE weak REPLICATION", "grant it SELECT")
+                .doesNotContain("secret");
+        assertThatThrownBy(() -> cluster.execute(shard.formatCreateSource()))
+                .hasMessageContaining("\"keyless\" has no key");
+        assertThatThrownBy(() -> cluster.execute(shard.formatCreateSource().replace("'mirror'", "'other'")))
+                .hasMessageContaining("CREATE PUBLICATION");
+        assertThatThrownBy(() -> cluster.execute(shard.formatCreateSource().replace("/shard", "/missing")))
+                .hasMessageContaining("does not exist")
+                .hasMessageNotContaining("secret");
+        assertThat(shard.queryRows(COUNT_SLOTS)).containsExactly("0");
+    }
+
+    @Test
+    void stagedSourceJoinsAndLeaves() throws Exception {
+        cluster.execute(shard.formatCreateSource() + " WITH (staged = true)");
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT state, live_row_count FROM system.tables"))
+                .containsExactly("ready|2"));
+        assertThat(cluster.queryRows("TABLE item")).isEmpty();
+        cluster.execute("ALTER SOURCE %s ACTIVATE".formatted(shard.name()));
+        assertEqualAfterLoad(shard, "TABLE item");
+
+        cluster.execute("ALTER SOURCE %s FINISH".formatted(shard.name()));
+        assertThat(shard.queryRows(COUNT_SLOTS)).containsExactly("0");
+        shard.execute("DELETE FROM item");
+        assertThat(cluster.queryRows("TABLE item")).hasSize(2);
+    }
+
+    @Test
+    void slotAdvancesWhileTheTablesAreIdleAndIsDroppedWithItsSource() throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        createShard().execute("CREATE TABLE elsewhere AS SELECT generate_series(1, 100000)");
+        String lsn = shard.queryRows("SELECT pg_current_wal_lsn()").getFirst();
+        waitUntil(() -> assertThat(shard.queryRows(COUNT_SLOTS + " AND confirmed_flush_lsn >= '" + lsn + "'"))
+                .containsExactly("1"));
+        assertThat(queryStatus(shard, "retained_wal_bytes > 0")).isEqualTo("t");
+        cluster.execute("DROP SOURCE " + shard.name());
+        assertThat(shard.queryRows(COUNT_SLOTS)).containsExactly("0");
+    }
+
+    @Test
+    void lostOrAdvancedSlotIsAnErrorAndNeverAGap() throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        String slotName = shard.queryRows(
+                        "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()")
+                .getFirst();
+        String stopSender =
+                "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = '" + slotName
+                        + "'";
+        waitUntil(() -> shard.execute(stopSender + "; SELECT pg_drop_replication_slot('" + slotName + "')"));
+        shard.execute("DELETE FROM item WHERE id = 1");
+        waitUntil(() -> assertThat(queryStatus(shard, "state, error"))
+                .startsWith("error|")
+                .contains(slotName + " does not exist"));
+        shard.execute("SELECT pg_create_logical_replication_slot('" + slotName + "', 'pgoutput')");
+        waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("after the saved position"));
+        assertThatThrownBy(() -> cluster.queryRows("SELECT /*+ max_staleness(1ms) */ * FROM item"))
+                .hasMessageContaining(shard.name());
+    }
+
+    @Test
+    void connectionMovesOnlyToTheSameHistory() throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        String alterConnection = "ALTER SOURCE " + shard.name() + " CONNECTION '%s'";
+        try (TestPostgres unrelated = new TestPostgres()) {
+            String url = Shard.create(unrelated, shard.name()).formatUrl();
+            assertThatThrownBy(() -> cluster.execute(alterConnection.formatted(url)))
+                    .hasMessageContaining("history has diverged");
+        }
+        cluster.execute(alterConnection.formatted(shard.formatUrl().replace("127.0.0.1", "localhost")));
+        shard.execute("UPDATE item SET note = 'moved'");
+        assertEqualNow(shard, "TABLE item");
+    }
+
+    @Test
+    void compareFindsOneDifferentValue() throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        assertThat(compareWith(shard).requireSuccess())
+                .isEqualTo("public.item: equal; 2 rows in the source, 2 in the mirror\n");
+        Shard other = createShard();
+        other.execute("CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item VALUES (1, 'a'), (2, 'c')");
+        CommandResult result = compareWith(other);
+        result.requireFailure();
+        assertThat(result.stdout()).startsWith("public.item: 1 of 65536 key buckets differ");
+    }
+
+    private CommandResult compareWith(Shard database) throws IOException {
+        String port = Integer.toString(cluster.getNode(1).sqlPort());
+        return Commands.runLivemirror(
+                "source",
+                "compare",
+                "--port",
+                port,
+                "--source",
+                shard.name(),
+                "--publication",
+                "mirror",
+                database.formatUrl());
+    }
+}
