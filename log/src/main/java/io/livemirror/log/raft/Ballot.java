@@ -42,6 +42,13 @@ final class Ballot {
         }
     }
 
+    /** A member that is no voter in either log may have more uncommitted entries than any voter, and cannot object. */
+    void addLearner(int nodeId) {
+        if (!voterIds.contains(nodeId)) {
+            grantedIds.add(nodeId);
+        }
+    }
+
     boolean isRefused() {
         return refused;
     }

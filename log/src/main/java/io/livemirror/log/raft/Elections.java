@@ -125,12 +125,21 @@ final class Elections {
         group.send(
                 senderId,
                 new Message.VoteResult(
-                        group.getGroupId(), log.getTerm(), request.electionId(), granted, group.isConfirmed(), blank));
+                        group.getGroupId(),
+                        log.getTerm(),
+                        request.electionId(),
+                        granted,
+                        group.isConfirmed(),
+                        blank,
+                        !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId())));
     }
 
     void onVoteResult(int senderId, Message.VoteResult result) {
         if (ballot != null && ballot.electionId == result.electionId()) {
             ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+            if (result.learner()) {
+                ballot.addLearner(senderId);
+            }
             checkResult(ballot);
         }
     }

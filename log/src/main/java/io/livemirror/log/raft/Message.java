@@ -57,8 +57,10 @@ sealed interface Message {
      * Answers the request with {@code electionId}.
      *
      * @param blank whether the voter's disk has no record of any vote or entry
+     * @param learner whether it has no leader and, as far as its log says, no vote
      */
-    record VoteResult(int groupId, long term, long electionId, boolean granted, boolean confirmed, boolean blank)
+    record VoteResult(
+            int groupId, long term, long electionId, boolean granted, boolean confirmed, boolean blank, boolean learner)
             implements Message {}
 
     /** Tells a follower that has the leader's whole log to start an election now. */

@@ -70,6 +70,7 @@ final class MessageCodec {
                 Fields.putBoolean(target, result.granted());
                 Fields.putBoolean(target, result.confirmed());
                 Fields.putBoolean(target, result.blank());
+                Fields.putBoolean(target, result.learner());
             }
             case Message.TakeLeadership _ -> target.put(TAKE_LEADERSHIP);
             case Message.Remove remove -> target.put(REMOVE).putLong(remove.commitIndex());
@@ -108,6 +109,7 @@ final class MessageCodec {
                         groupId,
                         term,
                         source.getLong(),
+                        Fields.getBoolean(source),
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
                         Fields.getBoolean(source));

@@ -39,6 +39,18 @@ class BallotTest {
     }
 
     @Test
+    void learnerWithALongerLogDoesNotPreventAnElection() {
+        Ballot growing = new Ballot(1, false, List.of(1, 2), THREE_NODES);
+        growing.addVote(1, true, false, false);
+        growing.addVote(3, false, false, false);
+        growing.addLearner(3);
+        growing.addLearner(2);
+        assertThat(growing.isWon(true)).isFalse();
+        growing.addVote(2, true, false, false);
+        assertThat(growing.isWon(true)).isTrue();
+    }
+
+    @Test
     void unanimityIncludesTheTargetMembers() {
         Ballot grown = new Ballot(1, false, List.of(1), List.of(1, 2));
         grown.addVote(1, true, false, false);

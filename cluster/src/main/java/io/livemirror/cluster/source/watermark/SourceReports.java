@@ -5,8 +5,10 @@ import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,8 @@ final class SourceReports {
     private final int sourceId;
     private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
     private @Nullable ReplicaReport highestServing;
-    private long contactMicros;
+    private long highestContactMicros;
+    private final Map<Integer, Long> contactMicrosByNode = new HashMap<>();
     private ImmutableView.@Nullable Source published;
 
     SourceReports(int sourceId) {
@@ -26,11 +29,12 @@ final class SourceReports {
     /** Records a report whose last contact was at {@code reportContactMicros} on this node's steady clock. */
     void put(int nodeId, ReplicaReport report, long reportContactMicros) {
         reports.put(nodeId, report);
+        contactMicrosByNode.put(nodeId, reportContactMicros);
         published = null;
         if (report.serving()
                 && (highestServing == null || report.getPinnableMicros() >= highestServing.getPinnableMicros())) {
             highestServing = report;
-            contactMicros = reportContactMicros;
+            highestContactMicros = reportContactMicros;
         }
     }
 
@@ -61,14 +65,18 @@ final class SourceReports {
             });
             replicas.sort(Comparator.comparingLong(SourceWatermark.Replica::watermarkMicros)
                     .reversed());
-            long watermarkMicros = replicas.isEmpty()
-                    ? highestServing.getPinnableMicros()
-                    : replicas.getFirst().watermarkMicros();
+            ReplicaReport report = highestServing;
+            long contactMicros = highestContactMicros;
+            if (!replicas.isEmpty()) {
+                // Lag must come from the replica that gives the watermark, not from a more advanced, unreachable one.
+                int nodeId = replicas.getFirst().nodeId();
+                report = Objects.requireNonNull(reports.get(nodeId));
+                contactMicros = Objects.requireNonNull(contactMicrosByNode.get(nodeId));
+            }
             published = new ImmutableView.Source(
-                    new SourceWatermark(
-                            sourceId, watermarkMicros, watermarkMicros == SourceWatermark.FINISHED_WATERMARK, replicas),
+                    new SourceWatermark(sourceId, report.getPinnableMicros(), report.finished(), replicas),
                     contactMicros,
-                    highestServing.progress().contact().sourceClockMicros());
+                    report.progress().contact().sourceClockMicros());
         }
         return published;
     }

@@ -64,6 +64,8 @@ final class FaultInjector {
 
     private void injectFault() {
         if (stopped) {
+            // A write that has already failed can stop its node later.
+            cluster.nodes.forEach(SimulatedNode::start);
             return;
         }
         SimulatedNode leader = cluster.findLeader(scheduler.drawElement(cluster.senders).sourceId);

@@ -187,6 +187,8 @@ final class SimulatedCluster implements AutoCloseable {
                 && getCatalog().sources().values().stream().allMatch(source -> {
                     SimulatedNode leader = findLeader(source.id());
                     return leader != null
+                            && source.placement().logNodeIds().stream()
+                                    .allMatch(nodeId -> getNode(nodeId).findGroup(source.id()) != null)
                             && leader.id == source.placement().preferredLeaderId()
                             && Set.copyOf(leader.findGroup(source.id()).getLog().getVoterIds())
                                     .equals(Set.copyOf(source.placement().logNodeIds()));
@@ -208,7 +210,8 @@ final class SimulatedCluster implements AutoCloseable {
                     sequence == 0 ? 0 : sender.history.getTransaction(sequence).raisedMicros();
             for (int nodeId : getPlacement(sender.sourceId).servingNodeIds()) {
                 waitUntil("nodeId=%d serves all of sourceId=%d".formatted(nodeId, sender.sourceId), () -> {
-                    SourceStore store = getNode(nodeId).process.sourceNode.findStore(sender.sourceId);
+                    SimulatedProcess process = getNode(nodeId).process;
+                    SourceStore store = process == null ? null : process.sourceNode.findStore(sender.sourceId);
                     return store != null && store.getWatermark() >= lastMicros;
                 });
                 snapshotChecker.checkReplica(getNode(nodeId).process, sender);
@@ -217,8 +220,9 @@ final class SimulatedCluster implements AutoCloseable {
         waitUntil(
                 "the logs are truncated",
                 () -> nodes.stream()
-                        .allMatch(node -> node.process.sourceNode.getLog().getLiveBytes()
-                                <= options.log().budgetBytes() / 2));
+                        .allMatch(node -> node.process != null
+                                && node.process.sourceNode.getLog().getLiveBytes()
+                                        <= options.log().budgetBytes() / 2));
     }
 
     @Override

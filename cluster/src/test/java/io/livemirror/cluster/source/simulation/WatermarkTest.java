@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.cluster.source.WatermarkView;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,24 @@ class WatermarkTest {
                             .getFirst()
                             .lagMicros())
                     .isGreaterThan(1_000_000);
+        }
+    }
+
+    @Test
+    void lagComesFromTheReachableReplica() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            cluster.moveSource(cluster.addSender().sourceId, List.of(2, 3, 1));
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            cluster.getNode(3).maximumReplayNanos = 1_000 * Scheduler.SECOND;
+            cluster.scheduler.runFor(Scheduler.SECOND);
+            setClockOffset(cluster, -4_000_000);
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            cluster.getNode(2).kill();
+            cluster.scheduler.runFor(10 * Scheduler.MILLISECOND);
+
+            assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(1)))
+                    .isGreaterThan(3_000_000);
         }
     }
 
