@@ -10,6 +10,7 @@ public interface StoreListener {
     /**
      * Asks that {@code announcement}, a few hundred bytes, be logged and passed to {@link SourceStore#applyAnnouncement}
      * on each serving replica. Delivery is best effort: a lost announcement only delays adoption until a checkpoint.
+     * It also means that the files differ from those of the last checkpoint.
      */
     void onFilesUploaded(long uploadTerm, byte[] announcement);
 

@@ -69,6 +69,21 @@ class GarbageCollectionTest extends ReplicaPairTest {
     }
 
     @Test
+    void announcesTheRemovalOfATruncatedFile() {
+        pair.insertKeys(IntStream.range(0, 10));
+        pair.commitChanges(() -> source.truncateTable(TABLE_ID));
+        pair.commitCheckpoint();
+        pair.advanceHorizons();
+        for (int round = 0; round < 2; round++) {
+            pair.clock.advanceTime(Duration.ofSeconds(1));
+            pair.uploader.doWork();
+        }
+
+        assertThat(pair.uploader.deliverProposal(false)).isTrue();
+        assertThat(pair.uploader.deliverProposal(false)).isFalse();
+    }
+
+    @Test
     void keepsFilesWithinOneAndAHalfTimesTheLiveRows() {
         pair.insertKeys(IntStream.range(0, ROW_COUNT));
         for (int round = 0; round < 40; round++) {

@@ -103,6 +103,17 @@ class MemoryBoundTest extends ReplicaPairTest {
     }
 
     @Test
+    void allowsLargeValuesOnlyAFifthOfTheBudgetBecauseTheyAreOnTheHeap() {
+        String value = "x".repeat((int) LIMIT_BYTES / 4);
+        long timestamp = pair.commitChanges(() -> source.insertRow(TABLE_ID, createRow(1, value)));
+        assertThat(pair.follower.getStore().isOverloaded()).isTrue();
+
+        pair.finishWork(STEP);
+        assertWithinBudget();
+        pair.assertSnapshot(timestamp);
+    }
+
+    @Test
     void reportsOverloadOnlyUntilBackgroundWorkHasRun() {
         pair.insertKeys(IntStream.range(0, ROW_COUNT / 2));
         assertThat(pair.follower.getStore().isOverloaded()).isTrue();

@@ -1,5 +1,6 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableEpoch;
@@ -11,6 +12,8 @@ import java.util.function.Predicate;
 /** Chooses the consecutive row groups of one table that become one file. It is used for one decision. */
 public final class FilePlanner {
     private static final long MAX_FILE_BYTES = 64 << 20;
+    /** The writer holds one block on the heap. */
+    private static final long MAX_BLOCK_BYTES = 16 << 20;
     /** A flush takes preceding files along while they keep at most this fraction of a write buffer's rows. */
     private static final int SMALL_FILE_DIVISOR = 8;
     /** What a file costs scans and the node's bookkeeping, in dead rows, as a fraction of the largest file. */
@@ -126,7 +129,11 @@ public final class FilePlanner {
             byteCount += estimateKeptBytes(included);
         }
         return rowCount <= configuration.maxFileRowCount()
-                && byteCount <= MAX_FILE_BYTES
+                && byteCount
+                        <= Math.clamp(
+                                MAX_BLOCK_BYTES * rowCount / EncodedColumn.BLOCK_ROW_COUNT,
+                                MAX_BLOCK_BYTES,
+                                MAX_FILE_BYTES)
                 && isAvailable(index)
                 && !startsEpoch(index);
     }

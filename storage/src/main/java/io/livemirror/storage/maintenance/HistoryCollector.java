@@ -23,6 +23,7 @@ final class HistoryCollector {
     private final long windowStart;
     private final PinSet pins;
     private int collapsedChunkCount;
+    private boolean hasRemovedFile;
 
     /** {@code pins} must have been captured after the horizon last advanced. */
     HistoryCollector(SourceContext context, PinSet pins) {
@@ -38,6 +39,10 @@ final class HistoryCollector {
         return collapsedChunkCount >= MAX_COLLAPSED_CHUNK_COUNT;
     }
 
+    boolean hasRemovedFile() {
+        return hasRemovedFile;
+    }
+
     /** Collects a table's garbage, and returns the heap bytes of its remaining history. */
     long collectTable(TableStore table) {
         dropExpiredEpochs(table);
@@ -49,6 +54,7 @@ final class HistoryCollector {
             if (!group.isReserved()) {
                 if (group.getEndRowId() <= floorRowId || isEmptyAtHorizon(table, group)) {
                     emptyGroups.add(group);
+                    hasRemovedFile |= group.getObject() != null;
                     continue;
                 }
                 trimChain(group, windowStart, Long.MAX_VALUE);

@@ -17,11 +17,15 @@ import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds one run to a table's primary index: built from key columns, merged from other runs, or adopted. */
 public final class IndexRunTask implements Task {
+    /** A build sorts on the heap, and a bulk load makes every table start one at once. */
+    private static final Semaphore SORT_PERMITS = new Semaphore(3);
+
     private final TableStore table;
     private final RunSupplier supplier;
     private final @Nullable UploaderRole announcer;
@@ -55,13 +59,18 @@ public final class IndexRunTask implements Task {
         KeyCoder coder = table.getVersion().keyCoder();
         int expectedCount = groups.stream().mapToInt(RowGroup::getLiveRowCount).sum();
         return createWrite(context, table, firstRowId, endRowId, destination, (writer, timestamp) -> {
-            PairArray entries = new PairArray(expectedCount + expectedCount / 4);
-            for (RowGroup group : groups) {
-                try (RowSelection selection = group.selectUndeletedRows(timestamp, firstRowId)) {
-                    coder.collectEntries(selection, entries);
+            SORT_PERMITS.acquireUninterruptibly();
+            try {
+                PairArray entries = new PairArray(expectedCount + expectedCount / 4);
+                for (RowGroup group : groups) {
+                    try (RowSelection selection = group.selectUndeletedRows(timestamp, firstRowId)) {
+                        coder.collectEntries(selection, entries);
+                    }
                 }
+                writer.writeEntries(entries);
+            } finally {
+                SORT_PERMITS.release();
             }
-            writer.writeEntries(entries);
         });
     }
 

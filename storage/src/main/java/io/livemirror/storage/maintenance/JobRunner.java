@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +108,11 @@ public final class JobRunner {
         if (failure != null && !(failure instanceof IOException || failure instanceof LivemirrorException)) {
             throw new IllegalStateException(describeJob(job) + " failed", failure);
         }
-        if (failure != null) {
+        if (failure instanceof NoSuchFileException && role.getTermNumber() == 0) {
+            // A follower that is catching up finds that the objects in its log have since been replaced.
+            LOGGER.debug("{} was skipped: {}", describeJob(job), failure.toString());
+            failure = null;
+        } else if (failure != null) {
             LOGGER.warn("{} failed: {}", describeJob(job), failure.toString());
         }
         job.onFinished.accept((Exception) failure);

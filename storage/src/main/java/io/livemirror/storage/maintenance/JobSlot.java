@@ -1,7 +1,6 @@
 package io.livemirror.storage.maintenance;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +39,7 @@ final class JobSlot {
         isRunning = true;
         context.jobs().submitTask(task, failure -> {
             isRunning = false;
-            // A replica that is catching up finds that announced files have since been replaced.
-            hasFailed = failure != null
-                    && !(failure instanceof NoSuchFileException
-                            && context.role().getTermNumber() == 0);
+            hasFailed = failure != null;
             finishedNanos = context.source().clock().getMonotonicNanos();
             onFinished.run();
         });

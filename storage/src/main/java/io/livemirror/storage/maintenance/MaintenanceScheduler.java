@@ -145,6 +145,9 @@ public final class MaintenanceScheduler {
         pins.addGlobalPin(checkpointTimestamp);
         HistoryCollector collector = new HistoryCollector(source, pins);
         entry.historyBytes = collector.collectTable(entry.table);
+        if (collector.hasRemovedFile()) {
+            context.role().recordRemoval();
+        }
         if (entry.maintenance.startJobs(nowNanos, isCheckpointWaiting) || collector.isExhausted()) {
             dueEntries.add(entry);
         }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UploaderRole {
     private final List<Announcement.Upload> unannouncedUploads = new ArrayList<>();
+    private boolean hasUnannouncedRemoval;
     private @Nullable UploadTerm term;
     private @Nullable Set<ObjectName> committedNames = Set.of();
 
@@ -27,6 +28,7 @@ public final class UploaderRole {
     public void setTermNumber(long termNumber) {
         term = termNumber == 0 ? null : new UploadTerm(termNumber);
         unannouncedUploads.clear();
+        hasUnannouncedRemoval = false;
     }
 
     /** Returns the term to upload in, or null on a follower and while the last checkpoint's objects are unknown. */
@@ -56,8 +58,14 @@ public final class UploaderRole {
         }
     }
 
+    /** An announcement, even an empty one, makes the log ask for the checkpoint that lets a removed file be deleted. */
+    void recordRemoval() {
+        hasUnannouncedRemoval = term != null;
+    }
+
     public void announceUploads(StoreListener listener) {
-        if (!unannouncedUploads.isEmpty()) {
+        if (hasUnannouncedRemoval || !unannouncedUploads.isEmpty()) {
+            hasUnannouncedRemoval = false;
             byte[] announcement = Envelope.encodeJson(new Announcement(unannouncedUploads));
             unannouncedUploads.clear();
             listener.onFilesUploaded(getTermNumber(), announcement);

@@ -6,11 +6,15 @@ import java.util.concurrent.Executor;
 /** The memory that all stores of a node share. Thread-safe. */
 public final class MemoryBudget implements AutoCloseable {
     private static final int HISTORY_LIMIT_DIVISOR = 8;
+    /** The incomplete blocks of write buffers are on the heap, and with large values they are nearly all of a buffer. */
+    private static final int BUFFER_HEAP_LIMIT_DIVISOR = 5;
+
     private static final long MAX_RESERVE_BYTES = 64 << 20;
 
     private final long limitBytes;
     private final PagePool pages;
     private final MemoryAccount bufferAccount;
+    private final MemoryAccount bufferHeapAccount;
     private final MemoryAccount indexAccount;
     private final MemoryAccount historyAccount;
 
@@ -34,12 +38,17 @@ public final class MemoryBudget implements AutoCloseable {
         this.limitBytes = limitBytes;
         pages = new PagePool(background, Math.min(limitBytes / 32, MAX_RESERVE_BYTES));
         bufferAccount = new MemoryAccount(pages);
+        bufferHeapAccount = new MemoryAccount(pages);
         indexAccount = new MemoryAccount(pages);
         historyAccount = new MemoryAccount(pages);
     }
 
     public MemoryAccount getBufferAccount() {
         return bufferAccount;
+    }
+
+    public MemoryAccount getBufferHeapAccount() {
+        return bufferHeapAccount;
     }
 
     public MemoryAccount getIndexAccount() {
@@ -51,7 +60,9 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     public Pressure getPressure() {
-        double fraction = (double) (bufferAccount.getUsedBytes() + indexAccount.getUsedBytes()) / limitBytes;
+        long heapBytes = bufferHeapAccount.getUsedBytes();
+        long totalBytes = heapBytes + bufferAccount.getUsedBytes() + indexAccount.getUsedBytes();
+        double fraction = (double) Math.max(totalBytes, BUFFER_HEAP_LIMIT_DIVISOR * heapBytes) / limitBytes;
         if (fraction >= 1) {
             return Pressure.EXHAUSTED;
         }
@@ -64,7 +75,10 @@ public final class MemoryBudget implements AutoCloseable {
 
     public MemoryUsage getUsage() {
         return new MemoryUsage(
-                limitBytes, bufferAccount.getUsedBytes(), indexAccount.getUsedBytes(), historyAccount.getUsedBytes());
+                limitBytes,
+                bufferAccount.getUsedBytes() + bufferHeapAccount.getUsedBytes(),
+                indexAccount.getUsedBytes(),
+                historyAccount.getUsedBytes());
     }
 
     @Override

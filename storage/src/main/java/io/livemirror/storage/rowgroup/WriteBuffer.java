@@ -5,6 +5,7 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.storage.memory.MemoryAccount;
+import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.memory.PairArray;
 import java.lang.foreign.MemorySegment;
@@ -16,9 +17,12 @@ public final class WriteBuffer extends RowData {
     private static final int HEAP_ACCOUNTING_STEP_BYTES = 1 << 13;
 
     private static final int CACHE_LINE_BYTES = 64;
+    private static final long MAX_BYTES = 16 << 20;
+    private static final long MAX_HEAP_BYTES = 8 << 20;
 
     private final TableSchema schema;
     private final MemoryAccount account;
+    private final MemoryAccount heapAccount;
     private final AppendableColumn[] columns;
     /** The address and size of each allocation. */
     private final PairArray allocations = new PairArray(4);
@@ -33,9 +37,10 @@ public final class WriteBuffer extends RowData {
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads of a prefetch.
     private long prefetchedBits;
 
-    public WriteBuffer(TableSchema schema, MemoryAccount account) {
+    public WriteBuffer(TableSchema schema, MemoryBudget budget) {
         this.schema = schema;
-        this.account = account;
+        account = budget.getBufferAccount();
+        heapAccount = budget.getBufferHeapAccount();
         columns = schema.columns().stream()
                 .map(column ->
                         new AppendableColumn(column.type(), (size, _) -> allocateBlock(size), this::hasOneReference))
@@ -55,7 +60,7 @@ public final class WriteBuffer extends RowData {
         long heapBytes =
                 Math.ceilDiv(totalBytes - encodedBytes, HEAP_ACCOUNTING_STEP_BYTES) * HEAP_ACCOUNTING_STEP_BYTES;
         if (heapBytes != accountedHeapBytes) {
-            account.addHeapBytes(heapBytes - accountedHeapBytes);
+            heapAccount.addHeapBytes(heapBytes - accountedHeapBytes);
             accountedHeapBytes = heapBytes;
         }
     }
@@ -78,6 +83,10 @@ public final class WriteBuffer extends RowData {
         long address = account.allocateBytes(size);
         allocations.addPair(address, size);
         return address;
+    }
+
+    public boolean hasReachedByteLimit() {
+        return byteSize >= MAX_BYTES || accountedHeapBytes >= MAX_HEAP_BYTES;
     }
 
     public TableSchema getSchema() {
@@ -111,6 +120,6 @@ public final class WriteBuffer extends RowData {
         for (int index = 0; index < allocations.getSize(); index++) {
             account.freeBytes(allocations.getKey(index), allocations.getValue(index));
         }
-        account.addHeapBytes(-accountedHeapBytes);
+        heapAccount.addHeapBytes(-accountedHeapBytes);
     }
 }

@@ -18,7 +18,6 @@ import java.util.List;
 
 /** One table of one source. The replay thread changes it, and publishes each change of structure as a new version. */
 public final class TableStore {
-    private static final long MAX_BUFFER_BYTES = 16 << 20;
 
     private final SourceContext context;
     private final int id;
@@ -105,13 +104,13 @@ public final class TableStore {
     /** Returns the row group that takes the next row. Buffers end at multiples of their size on every replica. */
     RowGroup getActiveGroup() {
         RowGroup last = version.groups().getLast();
-        if (last != null && !isSealed(last) && last.getData().getByteSize() < MAX_BUFFER_BYTES) {
+        if (last != null && !isSealed(last) && !((WriteBuffer) last.getData()).hasReachedByteLimit()) {
             return last;
         }
         sealBuffer();
         int maxRowCount = context.configuration().maxBufferRowCount();
         int capacity = maxRowCount - (int) (getNextRowId() % maxRowCount);
-        WriteBuffer buffer = new WriteBuffer(schema, context.budget().getBufferAccount());
+        WriteBuffer buffer = new WriteBuffer(schema, context.budget());
         RowGroup group = RowGroup.createForBuffer(buffer, getNextRowId(), capacity);
         replaceGroups(List.of(), List.of(group));
         return group;

@@ -71,7 +71,7 @@ public final class VisibilityBenchmark {
     }
 
     private static RowGroup createGroup(MemoryBudget budget, Random random) {
-        WriteBuffer buffer = new WriteBuffer(SCHEMA, budget.getBufferAccount());
+        WriteBuffer buffer = new WriteBuffer(SCHEMA, budget);
         long[] values = random.longs(ROW_COUNT, 0, Integer.MAX_VALUE).toArray();
         buffer.appendRows(new ColumnVector[] {new LongVector(values, null)}, new int[1], ROW_COUNT);
         return RowGroup.createForBuffer(buffer, 0, ROW_COUNT);
