@@ -43,5 +43,5 @@ search 4.3%; afterwards the comparison was gone and the search 1.5%. The last ro
 
 ## Remaining serial work
 
-The build side is concatenated with one thread per column, and a sort's final merge and all window functions run on one
-thread. At scale factor 2 the longest of these steps took 5 ms (Q9) and 12 ms (Q16).
+The build side is concatenated with one thread per column, and a table of up to 262,144 rows is indexed on one thread. At
+scale factor 2 these steps took up to 5 ms (Q9) and 4 ms (Q7).

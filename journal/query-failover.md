@@ -41,3 +41,10 @@ can queue behind another query's results.
 
 Leases cost two messages per node and a pin on every replica. Short queries skip them and rely on the horizon's grace
 period. If a horizon does pass the snapshot first, the query starts again at a new one, with leases.
+
+## A node that rejoins
+
+Fault runs at commit 22e13df gave no wrong answer, and gaps of 170 to 375 ms at a kill and 650 ms at a pause. We had not
+expected the worst gap to come at the end of the fault: every gateway sent fragments to the restarted node at once, its code
+was still interpreted, and all queries stalled for 1.8 to 2.5 s. Avoiding the node for a while is not enough, because only
+queries warm it. Gateways therefore send it copies of fragments and discard the results, which also fills its aggregate cache.

@@ -152,6 +152,13 @@ public final class VectorBuilder {
             rowCount += count;
             return;
         }
+        if (!isLong && !isNumeric && count > 0) {
+            // Gathering the positions first lets their cache misses overlap.
+            ColumnVector selected = vector.select(
+                    offset == 0 ? rowIndexes : Arrays.copyOfRange(rowIndexes, offset, offset + count), count);
+            appendAllBytes(Vectors.toBytes(selected, count), count);
+            return;
+        }
         for (int index = 0; index < count; index++) {
             appendValue(vector, rowIndexes[offset + index]);
         }

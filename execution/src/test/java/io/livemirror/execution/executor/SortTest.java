@@ -63,6 +63,18 @@ final class SortTest extends PlanTestBase {
     }
 
     @Test
+    void mergesManyKeyRangesInOrder() {
+        List<List<Object>> rows = createRandomRows(100_000);
+        PlanNode table = harness.createTable(TYPES, rows);
+        List<SortKey> keys =
+                List.of(new SortKey(0, true, true), new SortKey(1, false, false), new SortKey(ID, false, false));
+        List<String> expected = formatRows(sortRows(rows, keys));
+        assertThat(formatRows(harness.runPlan(new Sort(table, keys)))).isEqualTo(expected);
+        assertThat(formatRows(harness.runPlan(new TopN(table, keys, toBigint(60_001), null))))
+                .isEqualTo(expected.subList(0, 60_001));
+    }
+
+    @Test
     void spillsInputOfTenTimesTheLimit() {
         List<List<Object>> rows = createRandomRows(100_000);
         List<SortKey> keys = List.of(new SortKey(1, true, false), new SortKey(ID, false, false));

@@ -22,6 +22,7 @@ import io.livemirror.execution.plan.WindowFrame.Exclusion;
 import io.livemirror.execution.plan.WindowFrame.Unit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,20 @@ final class WindowTest extends PlanTestBase {
                         createRow(3L, 2L, 2L, 0.25, 0.6, 1L, 20L, 40L, 20L),
                         createRow(4L, 4L, 3L, 0.75, 0.8, 2L, 20L, 1L, 20L),
                         createRow(5L, 5L, 4L, 1.0, 1.0, 2L, 30L, 1L, 20L));
+    }
+
+    @Test
+    void keepsEachPartitionWholeAcrossThreads() {
+        // Half of the rows are in partition 0, which is larger than a key range.
+        IntToLongFunction partitionOf = row -> row % 2 == 0 ? 0 : row % 2000;
+        PlanNode table = harness.createTable(
+                TYPES, createRows(300_000, row -> createRow(partitionOf.applyAsLong(row), (long) row, 0L)));
+        List<List<Object>> rows =
+                harness.runPlan(createWindow(table, List.of(createCall("row_number", DataType.BIGINT))));
+        assertThat(rows)
+                .hasSize(300_000)
+                .allMatch(row ->
+                        row.get(3).equals((Long) row.get(1) / (row.getFirst().equals(0L) ? 2 : 2000) + 1));
     }
 
     @Test

@@ -6,17 +6,22 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.OperatorContext;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
  * A stable in-memory sort. It radix-sorts a 64-bit prefix of the first key, then each run of equal prefixes by the next
- * prefix or key, so that most rows never reach the comparator.
+ * prefix or key, so that only long common prefixes reach the comparator.
  */
 final class RowSorter {
     /** The bytes per row that a sort needs beside the rows. */
     static final int WORKING_BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
 
-    private static final int MAX_INSERTION_SORT_ROWS = 24;
+    private static final int MAX_INSERTION_SORT_ROWS = 64;
+    private static final VarHandle BIG_ENDIAN_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int PREFIX_BYTES = 7;
     private static final int MAX_PREFIX_OFFSET = 10 * PREFIX_BYTES;
     private static final int MIN_YIELDING_ROWS = 4096;
@@ -51,15 +56,11 @@ final class RowSorter {
         if (end - start < 2 || keyIndex == keys.length) {
             return;
         }
-        if (end - start <= MAX_INSERTION_SORT_ROWS) {
-            sortByInsertion(start, end, keyIndex);
-            return;
-        }
+
         if (byteOffset > MAX_PREFIX_OFFSET) {
             sortByComparator(start, end, keyIndex);
             return;
         }
-        context.yieldToScheduler();
         boolean[] nulls = keys[keyIndex].nulls();
         if (nulls == null || byteOffset > 0) {
             sortValues(start, end, keyIndex, byteOffset);
@@ -83,7 +84,12 @@ final class RowSorter {
                             ? longs.values()[rows[index]] ^ Long.MIN_VALUE
                             : readPrefix((BytesVector) key, rows[index], byteOffset));
         }
-        sortPrefixes(start, end);
+        if (end - start <= MAX_INSERTION_SORT_ROWS) {
+            sortPrefixesByInsertion(start, end);
+        } else {
+            context.yieldToScheduler();
+            sortPrefixes(start, end);
+        }
         for (int runStart = start, runEnd; runStart < end; runStart = runEnd) {
             long prefix = prefixes[runStart];
             runEnd = runStart + 1;
@@ -102,8 +108,11 @@ final class RowSorter {
     private static long readPrefix(BytesVector key, int row, int byteOffset) {
         int position = key.starts()[row] + byteOffset;
         int remainingLength = key.lengths()[row] - byteOffset;
-        long prefix = Math.min(remainingLength, PREFIX_BYTES + 1);
-        for (int index = 0; index < Math.min(remainingLength, PREFIX_BYTES); index++) {
+        if (remainingLength > PREFIX_BYTES) {
+            return ((long) BIG_ENDIAN_LONG.get(key.data(), position) & ~0xFFL) | (PREFIX_BYTES + 1);
+        }
+        long prefix = remainingLength;
+        for (int index = 0; index < remainingLength; index++) {
             prefix |= (key.data()[position + index] & 0xFFL) << (56 - 8 * index);
         }
         return prefix;
@@ -159,14 +168,17 @@ final class RowSorter {
         return boundary;
     }
 
-    private void sortByInsertion(int start, int end, int keyIndex) {
+    private void sortPrefixesByInsertion(int start, int end) {
         for (int index = start + 1; index < end; index++) {
             int row = rows[index];
+            long prefix = prefixes[index];
             int target = index;
-            while (target > start && order.compareRows(keys, rows[target - 1], keys, row, keyIndex) > 0) {
+            while (target > start && Long.compareUnsigned(prefixes[target - 1], prefix) > 0) {
+                prefixes[target] = prefixes[target - 1];
                 rows[target] = rows[target - 1];
                 target--;
             }
+            prefixes[target] = prefix;
             rows[target] = row;
         }
     }

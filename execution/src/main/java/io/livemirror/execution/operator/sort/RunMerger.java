@@ -44,8 +44,7 @@ final class RunMerger {
         }
     }
 
-    /** No run may be empty. */
-    RunMerger(SortOrder order, List<SortedRun> runs) {
+    private RunMerger(SortOrder order, List<SortedRun> runs) {
         this.order = order;
         heap = runs.stream().map(Cursor::new).toArray(Cursor[]::new);
         heapSize = heap.length;
@@ -54,7 +53,17 @@ final class RunMerger {
         }
     }
 
-    void mergeRows(long rowLimit, BatchSink sink, OperatorContext context) {
+    /** Outputs the first {@code rowLimit} rows of {@code runs}, none of which is empty or longer than that. */
+    static void mergeRuns(
+            SortOrder order, List<SortedRun> runs, long rowLimit, BatchSink sink, OperatorContext context) {
+        if (runs.size() == 1) {
+            runs.getFirst().readBatches(sink, context);
+        } else {
+            new RunMerger(order, runs).mergeRows(rowLimit, sink, context);
+        }
+    }
+
+    private void mergeRows(long rowLimit, BatchSink sink, OperatorContext context) {
         BatchBuilder builder = new BatchBuilder(order.getExtendedTypes());
         for (long remainingCount = rowLimit; remainingCount > 0 && heapSize > 0; remainingCount--) {
             Cursor first = heap[0];

@@ -43,11 +43,12 @@ public final class SetOperationOperator {
     }
 
     public void produceRows(RowProducer left, RowProducer right, Supplier<BatchSink> sinkFactory) {
-        sort.produceExtendedRows(
+        sort.produceGroups(
                 (_, sortSinks) -> {
                     left.produceRows(List.of(), appendSide(sortSinks, LEFT_SIDE));
                     right.produceRows(List.of(), appendSide(sortSinks, RIGHT_SIDE));
                 },
+                types.size(),
                 () -> new CountingSink(sinkFactory.get()));
     }
 

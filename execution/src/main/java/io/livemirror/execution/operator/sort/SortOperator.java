@@ -10,6 +10,8 @@ import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
@@ -22,12 +24,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An external merge sort with an optional row limit. Each thread sorts its own rows into runs, which go to disk when
- * memory is short, and one thread merges them. With a limit, a thread repeatedly cuts its rows down to that many and
+ * memory is short. One thread merges runs on disk; runs in memory are merged in parallel by {@link KeyRanges}. With a limit, a thread repeatedly cuts its rows down to that many and
  * rejects later rows that sort after the last one.
  */
 public final class SortOperator {
@@ -35,15 +38,19 @@ public final class SortOperator {
 
     private static final int MAX_MERGED_RUNS = 64;
     private static final int MIN_ROWS_BETWEEN_CUTS = 256;
-    /** Bounds the arrays of one run, and the time between yields. */
-    private static final long MAX_RUN_BYTES = 128 << 20;
+    /** Up to this limit, a thread keeps all its rows in one run, so that cutting it discards the most. */
+    private static final int MAX_CUT_ROW_LIMIT = 1 << 18;
+
+    /** Larger runs miss the cache when they are sorted, and their arrays are slow to grow. */
+    private static final long MAX_RUN_BYTES = 8 << 20;
 
     private final List<DataType> inputTypes;
     private final SortOrder order;
     private final long rowLimit;
     private final OperatorContext context;
     private final @Nullable TopNThreshold threshold;
-    private final List<SortedRun> runs = Collections.synchronizedList(new ArrayList<>());
+    private final List<MemoryRun> memoryRuns = Collections.synchronizedList(new ArrayList<>());
+    private final List<SortedRun> diskRuns = Collections.synchronizedList(new ArrayList<>());
     private @Nullable SpillFile spillFile;
 
     public SortOperator(List<DataType> inputTypes, List<SortKey> keys, long rowLimit, OperatorContext context) {
@@ -62,39 +69,78 @@ public final class SortOperator {
 
     /** Sorts {@code input} and outputs it to one sink. */
     public void produceRows(RowProducer input, Supplier<BatchSink> sinkFactory) {
-        produceExtendedRows(
-                input, StreamingSink.mapBatches(sinkFactory, batch -> batch.keepLeadingColumns(inputTypes.size())));
+        produceGroups(
+                input, 0, StreamingSink.mapBatches(sinkFactory, batch -> batch.keepLeadingColumns(inputTypes.size())));
     }
 
-    /** Like {@link #produceRows}, but with the additional key columns of {@link SortOrder}. */
-    public void produceExtendedRows(RowProducer input, Supplier<BatchSink> sinkFactory) {
+    /**
+     * Sorts {@code input} and outputs it with the additional key columns of {@link SortOrder}. The rows that are equal in
+     * the first {@code groupKeyCount} keys go to one sink, consecutively and in order.
+     */
+    public void produceGroups(RowProducer input, int groupKeyCount, Supplier<BatchSink> sinkFactory) {
         if (rowLimit == 0) {
             return;
         }
-        List<ColumnFilter> filters = List.of();
-        if (threshold != null) {
-            int column = order.getKeys().getFirst().column();
-            if (ValueFilter.supportsType(inputTypes.get(column))) {
-                filters = List.of(new ColumnFilter(column, threshold));
-            }
+        input.produceRows(createFilters(), SortSink::new);
+        if (!diskRuns.isEmpty() || memoryRuns.isEmpty()) {
+            mergeAllRuns(sinkFactory);
+        } else if (groupKeyCount > 0) {
+            KeyRanges ranges = new KeyRanges(order, memoryRuns, groupKeyCount, context);
+            context.runPipeline(
+                    MorselSource.ofReader(
+                            ranges.getRangeCount(),
+                            (index, sink) -> ranges.prepareRange(index).accept(sink)),
+                    sinkFactory);
+        } else {
+            KeyRanges ranges = new KeyRanges(order, memoryRuns, order.getKeys().size(), context);
+            new LimitOperator(0, rowLimit, KeyColumns.ofAllColumns(List.of()))
+                    .produceRows(
+                            (_, sinks) -> context.runPipeline(
+                                    MorselSource.ofReader(1, (_, sink) -> outputRanges(ranges, sink)), sinks),
+                            context,
+                            sinkFactory);
         }
-        input.produceRows(filters, SortSink::new);
+    }
+
+    private List<ColumnFilter> createFilters() {
+        if (threshold == null) {
+            return List.of();
+        }
+        int column = order.getKeys().getFirst().column();
+        return ValueFilter.supportsType(inputTypes.get(column))
+                ? List.of(new ColumnFilter(column, threshold))
+                : List.of();
+    }
+
+    /** Prepares one range per thread, outputs those in order, and repeats. */
+    private void outputRanges(KeyRanges ranges, BatchSink sink) {
+        int roundSize = Math.min(context.getParallelism(), ranges.getRangeCount());
+        if (roundSize > 1 && !context.createReservation().tryResize(2L * KeyRanges.TARGET_RANGE_BYTES * roundSize)) {
+            roundSize = 1;
+        }
+        for (int start = 0; start < ranges.getRangeCount(); start += roundSize) {
+            int firstRangeIndex = start;
+            int count = Math.min(roundSize, ranges.getRangeCount() - start);
+            List<Consumer<BatchSink>> outputs = new ArrayList<>(Collections.nCopies(count, _ -> {}));
+            context.runInParallel(count, index -> outputs.set(index, ranges.prepareRange(firstRangeIndex + index)));
+            outputs.forEach(output -> output.accept(sink));
+        }
+    }
+
+    private void mergeAllRuns(Supplier<BatchSink> sinkFactory) {
+        List<SortedRun> runs = new ArrayList<>(diskRuns);
+        memoryRuns.forEach(run -> runs.add(run.toBatches()));
         while (runs.size() > MAX_MERGED_RUNS) {
             List<SortedRun> group = runs.subList(0, MAX_MERGED_RUNS);
-            SortedRun merged = SortedRun.writeRun(getSpillFile(), sink -> mergeRuns(group, sink));
+            SortedRun merged = SortedRun.writeRun(
+                    getSpillFile(), sink -> RunMerger.mergeRuns(order, group, rowLimit, sink, context));
             group.clear();
             runs.add(merged);
         }
         context.runPipeline(
-                MorselSource.ofReader(runs.isEmpty() ? 0 : 1, (_, sink) -> mergeRuns(runs, sink)), sinkFactory);
-    }
-
-    private void mergeRuns(List<SortedRun> mergedRuns, BatchSink sink) {
-        if (mergedRuns.size() == 1) {
-            mergedRuns.getFirst().readBatches(sink, context);
-        } else {
-            new RunMerger(order, mergedRuns).mergeRows(rowLimit, sink, context);
-        }
+                MorselSource.ofReader(
+                        runs.isEmpty() ? 0 : 1, (_, sink) -> RunMerger.mergeRuns(order, runs, rowLimit, sink, context)),
+                sinkFactory);
     }
 
     private synchronized SpillFile getSpillFile() {
@@ -128,11 +174,11 @@ public final class SortOperator {
             }
             long byteCount = rows.getRetainedBytes() + (long) RowSorter.WORKING_BYTES_PER_ROW * rows.getRowCount();
             if (byteCount > RowBuffer.UNRESERVED_BYTES && !reservation.tryResize(byteCount)) {
-                SortedRun run = takeRun();
-                runs.add(SortedRun.writeRun(getSpillFile(), sink -> run.readBatches(sink, context)));
+                SortedRun run = takeRun().toBatches();
+                diskRuns.add(SortedRun.writeRun(getSpillFile(), sink -> run.readBatches(sink, context)));
                 reservation.close();
-            } else if (byteCount > MAX_RUN_BYTES) {
-                runs.add(takeRun());
+            } else if (byteCount > MAX_RUN_BYTES && rowLimit > MAX_CUT_ROW_LIMIT) {
+                memoryRuns.add(takeRun());
                 reservation = context.createReservation();
             }
         }
@@ -140,7 +186,7 @@ public final class SortOperator {
         @Override
         public void finish() {
             if (rows.getRowCount() > 0) {
-                runs.add(takeRun());
+                memoryRuns.add(takeRun());
             }
         }
 
@@ -169,7 +215,7 @@ public final class SortOperator {
         }
 
         private void cutRows() {
-            SortedRun run = takeRun();
+            SortedRun run = takeRun().toBatches();
             run.readBatches(rows::appendAll, context);
             ColumnVector[] keys = order.getKeyVectors(rows.build());
             lastKeys = keys;
@@ -179,11 +225,10 @@ public final class SortOperator {
             }
         }
 
-        private SortedRun takeRun() {
+        private MemoryRun takeRun() {
             Batch batch = rows.build();
             rows = new BatchBuilder(order.getExtendedTypes());
-            int[] sortedRows = RowSorter.sortRows(order, batch, context);
-            return SortedRun.ofRows(batch, sortedRows, (int) Math.min(rowLimit, batch.rowCount()));
+            return MemoryRun.sortBatch(order, batch, rowLimit, context);
         }
     }
 }

@@ -1,12 +1,10 @@
 package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -17,17 +15,6 @@ record SortedRun(int batchCount, IntFunction<Batch> batchReader) {
     static final int BATCH_ROW_COUNT = 512;
 
     static final int BATCH_BYTES = 256 << 10;
-
-    /** Returns the run of the first {@code rowCount} of {@code sortedRows}. */
-    static SortedRun ofRows(Batch rows, int[] sortedRows, int rowCount) {
-        int batchRowCount =
-                Math.clamp((long) BATCH_BYTES * rows.rowCount() / BatchCodec.measureBatch(rows), 1, BATCH_ROW_COUNT);
-        return new SortedRun(Math.ceilDiv(rowCount, batchRowCount), batchIndex -> {
-            int start = batchIndex * batchRowCount;
-            int end = Math.min(start + batchRowCount, rowCount);
-            return rows.select(Arrays.copyOfRange(sortedRows, start, end), end - start);
-        });
-    }
 
     /** Writes the batches that {@code producer} outputs to {@code file}, and returns them as a run. */
     static SortedRun writeRun(SpillFile file, Consumer<BatchSink> producer) {

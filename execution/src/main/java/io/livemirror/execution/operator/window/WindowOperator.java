@@ -42,7 +42,7 @@ public final class WindowOperator {
     }
 
     public void produceRows(RowProducer input, Supplier<BatchSink> sinkFactory) {
-        sort.produceExtendedRows(input, () -> new PartitionSink(sinkFactory.get()));
+        sort.produceGroups(input, node.partitionColumns().size(), () -> new PartitionSink(sinkFactory.get()));
     }
 
     private ColumnVector[] getPartitionKeys(Batch extended) {
