@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 /** Runs generated queries on PostgreSQL and Livemirror, and classifies each pair of answers. */
 final class QueryComparer {
     private static final String UNSUPPORTED_STATE = "0A000";
+    private static final List<String> NO_REFERENCE_STATES = List.of(UNSUPPORTED_STATE, "57014", "XX000");
     private static final String INVALID_DATE_STATE = "22007";
     private static final Pattern TRANSCENDENTAL_CALL = Pattern.compile(
             "SELECT (id, )?(exp|ln|log|cbrt|a?sin|a?cos|a?tan|tanh|atan2|power)\\(.*|.* \\^ .*", Pattern.DOTALL);
@@ -22,7 +23,7 @@ final class QueryComparer {
         OTHER_DATA_EXCEPTION,
         /** Livemirror raised 0A000. */
         UNSUPPORTED,
-        /** PostgreSQL raised 0A000 or timed out, so there is no answer to compare with. */
+        /** PostgreSQL raised 0A000, timed out or failed internally, so there is no answer to compare with. */
         NO_REFERENCE,
         WRONG
     }
@@ -48,7 +49,7 @@ final class QueryComparer {
             }
         }
         QueryOutcome expected = QueryOutcome.runQuery(postgres, query);
-        if (UNSUPPORTED_STATE.equals(expected.sqlState()) || "57014".equals(expected.sqlState())) {
+        if (expected.sqlState() != null && NO_REFERENCE_STATES.contains(expected.sqlState())) {
             return new Comparison(Verdict.NO_REFERENCE, "");
         }
         QueryOutcome actual = QueryOutcome.runQuery(livemirror, query);

@@ -120,7 +120,9 @@ SELECT array_agg(id), string_agg(id::text, '') FROM (SELECT id FROM a ORDER BY i
 SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY x), percentile_disc(0.5) WITHIN GROUP (ORDER BY y DESC), mode() WITHIN GROUP (ORDER BY k) FROM a
 SELECT '{}'::json GROUP BY 1
 SELECT c.y, count(l.id), sum(l.y), avg(l.y), min(l.id) FROM c LEFT JOIN large l ON l.x = c.x GROUP BY 1
-SELECT c.y, count(*), count(coalesce(l.y, 0)) FROM c LEFT JOIN large l ON l.x = c.x GROUP BY 1
+SELECT c.id, count(*), avg(coalesce(l.y, 9)), max(CASE WHEN l.y > 2 THEN 1 ELSE 0 END), count(*) FILTER (WHERE l.y IS NULL), count(*) FILTER (WHERE l.y > 1) FROM c LEFT JOIN large l ON l.x = c.y GROUP BY 1
+SELECT a.id, count(*), sum(10 / l.x) FROM a LEFT JOIN large l ON l.x = a.id + 1 GROUP BY 1
+SELECT a.id, count(*), sum(coalesce(l.y, 9)), bool_or(l.y IS NULL) FROM a LEFT JOIN large l ON l.x = a.id GROUP BY 1
 SELECT c.y, count(*), avg(l.y), max(l.id) FROM large l LEFT JOIN c ON l.x = c.x AND l.x > c.k GROUP BY 1
 SELECT count(*), sum(l.y), avg(l.y) FROM large l JOIN empty e ON l.x = e.x
 SELECT id, x NOT IN (SELECT y FROM large), EXISTS (SELECT FROM large l WHERE l.x = c.y) FROM c
@@ -166,6 +168,8 @@ SELECT 1 UNION SELECT true
 SELECT 1.5::numeric(4,1) UNION ALL SELECT 1.25::numeric(5,2)
 VALUES ((SELECT max(id) FROM a)), (1) ORDER BY column1 -- ordered
 WITH t (p) AS (SELECT x, y FROM a), u AS (SELECT * FROM t WHERE p > 1) SELECT * FROM t JOIN u USING (y)
+SELECT id, y IN (WITH t AS (SELECT x, y FROM large l WHERE l.k = a.k) SELECT y FROM t WHERE x > (SELECT avg(x) FROM t)) FROM a
+WITH t AS (SELECT max(y) AS top FROM c) SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE b.y + a.x = (SELECT top FROM t))
 WITH a AS (SELECT id + 1 AS id FROM a) SELECT * FROM a
 WITH t AS (SELECT random() AS r) SELECT l.r = r.r FROM t l, t r
 WITH t AS MATERIALIZED (SELECT k, count(*) AS n FROM a GROUP BY k) SELECT b.id FROM b JOIN t USING (k) WHERE n = (SELECT max(n) FROM t) ORDER BY 1 -- ordered

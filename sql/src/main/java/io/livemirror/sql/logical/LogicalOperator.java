@@ -2,6 +2,8 @@ package io.livemirror.sql.logical;
 
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Expression.OuterReference;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.relation.Relation;
@@ -86,7 +88,12 @@ public sealed interface LogicalOperator {
     }
 
     /** Runs the first input once, and outputs the second with {@code value} as the outer reference {@code referenceId}. */
-    record BindReference(int referenceId, Expression value) implements LogicalOperator {}
+    record BindReference(int referenceId, Expression value) implements LogicalOperator {
+        public boolean isReadBy(Expression expression) {
+            return Expressions.containsNode(
+                    expression, node -> node instanceof OuterReference reference && reference.id() == referenceId);
+        }
+    }
 
     record Sort(List<OrderKey> keys) implements LogicalOperator {}
 

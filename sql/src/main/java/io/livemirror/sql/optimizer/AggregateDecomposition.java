@@ -4,13 +4,16 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.ColumnSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -56,6 +59,53 @@ record AggregateDecomposition(
             decomposition.results.add(new Assignment(call.column(), Coercions.castExplicitly(result, type)));
         }
         return decomposition;
+    }
+
+    /**
+     * Accounts for an outer join between the two levels. A row that it pads stands for one input row in which
+     * {@code paddedColumns} are null, which {@code count(*)} or {@code sum(coalesce(x, 1))} does not ignore.
+     */
+    void includePaddedRows(ColumnSet paddedColumns, ColumnAllocator allocator) {
+        ColumnReference rowCount = allocator.allocateColumn(DataType.BIGINT);
+        boolean needsRowCount = false;
+        for (int index = 0; index < lowerCalls.size(); index++) {
+            AggregateInvocation lower = lowerCalls.get(index);
+            Expression paddedResult = ConstantFolder.foldImmutable(Expressions.rewriteBottomUp(
+                    computeSingleRowResult(lower),
+                    node -> node instanceof ColumnReference column && paddedColumns.contains(column)
+                            ? Literal.ofNull(column.type())
+                            : node));
+            if (!(paddedResult instanceof Literal literal && literal.isNull())) {
+                Expression argument = new Expression.Case(
+                        List.of(new Expression.When(new Expression.IsNull(rowCount), paddedResult)),
+                        lower.column(),
+                        lower.column().type());
+                upperCalls.set(
+                        index,
+                        AggregateInvocation.of(
+                                upperCalls.get(index).column(),
+                                upperCalls.get(index).name(),
+                                List.of(argument)));
+                needsRowCount = true;
+            }
+        }
+        if (needsRowCount) {
+            lowerCalls.add(AggregateInvocation.of(rowCount, "count", List.of()));
+        }
+    }
+
+    /** Returns the result of {@code call} over one row, or null if it ignores the row. */
+    private static Expression computeSingleRowResult(AggregateInvocation call) {
+        DataType type = call.column().type();
+        List<Expression> conditions = new ArrayList<>(call.filter() == null ? List.of() : List.of(call.filter()));
+        call.arguments().forEach(argument -> conditions.add(new Expression.Not(new Expression.IsNull(argument))));
+        Expression value = call.isCount()
+                ? Literal.ofLong(type, 1)
+                : Coercions.castExplicitly(call.arguments().getFirst(), type);
+        return new Expression.Case(
+                List.of(new Expression.When(Expressions.combineConjuncts(conditions), value)),
+                Literal.ofNull(type),
+                type);
     }
 
     /** Adds both levels of the function {@code name} over the operands of {@code call}, and returns the upper result. */

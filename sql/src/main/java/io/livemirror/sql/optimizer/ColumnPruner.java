@@ -1,7 +1,5 @@
 package io.livemirror.sql.optimizer;
 
-import io.livemirror.execution.expression.Expression.OuterReference;
-import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.ColumnSet;
@@ -48,7 +46,8 @@ final class ColumnPruner {
             default -> false;
         };
         pruned = pruned.mapInputs(input -> pruneNode(input, inputColumns, isInputOrderRequired));
-        return operator instanceof BindReference bind && !usesReference(pruned.getSecondInput(), bind.referenceId())
+        return operator instanceof BindReference bind
+                        && pruned.getSecondInput().listExpressions().stream().noneMatch(bind::isReadBy)
                 ? pruned.getSecondInput()
                 : pruned;
     }
@@ -105,11 +104,5 @@ final class ColumnPruner {
                                 node.getOutputColumns().subtract(node.getInput().getOutputColumns()));
             default -> false;
         };
-    }
-
-    private static boolean usesReference(LogicalNode plan, int referenceId) {
-        return plan.listExpressions().stream()
-                .anyMatch(expression -> Expressions.containsNode(
-                        expression, node -> node instanceof OuterReference reference && reference.id() == referenceId));
     }
 }

@@ -72,8 +72,13 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
                     && !node.getSecondInput().getFreeColumns().intersects(outerColumns) ->
                 extractThrough(node.getInput(), left -> node.withInputs(left, node.getSecondInput()));
             case Compute _, Sort _, TableFunction _ -> extractThrough(node.getInput(), node::withInputs);
-            case BindReference _ ->
-                extractThrough(node.getSecondInput(), body -> node.withInputs(node.getInput(), body));
+            case BindReference bind
+            when !node.getInput().getFreeColumns().intersects(outerColumns) -> {
+                Extraction extraction =
+                        extractThrough(node.getSecondInput(), body -> node.withInputs(node.getInput(), body));
+                // The reference has no value above this node.
+                yield extraction == null || extraction.predicates.stream().anyMatch(bind::isReadBy) ? null : extraction;
+            }
             case Aggregate aggregate
             when !aggregate.keys().isEmpty() -> extractFromAggregate(aggregate, node.getInput());
             case Limit limit -> extractFromLimit(limit, node.getInput());

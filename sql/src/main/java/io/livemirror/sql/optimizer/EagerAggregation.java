@@ -58,7 +58,7 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
         LogicalNode build = joinNode.getSecondInput();
         boolean padsProbe = join.type() == JoinType.RIGHT;
         if ((join.type() != JoinType.INNER && join.type() != JoinType.LEFT && !padsProbe)
-                || !aggregate.calls().stream().allMatch(call -> canPushCall(call, build.getOutputColumns(), padsProbe))
+                || !aggregate.calls().stream().allMatch(call -> canPushCall(call, build.getOutputColumns()))
                 || Stream.of(aggregate, join)
                         .flatMap(operator -> OperatorRewriter.getExpressions(operator).stream())
                         .anyMatch(ExpressionProperties::isVolatile)) {
@@ -73,6 +73,9 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
             return null;
         }
         AggregateDecomposition decomposition = AggregateDecomposition.of(aggregate.calls(), allocator);
+        if (padsProbe) {
+            decomposition.includePaddedRows(probe.getOutputColumns(), allocator);
+        }
         LogicalNode groups =
                 pushAggregates(LogicalNode.of(new Aggregate(lowerKeys, decomposition.lowerCalls()), probe));
         return LogicalNode.of(
@@ -81,13 +84,19 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
                 .addColumns(decomposition.results());
     }
 
-    private static boolean canPushCall(AggregateInvocation call, ColumnSet buildColumns, boolean padsProbe) {
+    private static boolean canPushCall(AggregateInvocation call, ColumnSet buildColumns) {
         List<Expression> operands = OperatorRewriter.getExpressions(new Aggregate(List.of(), List.of(call)));
-        // A row that the join pads with nulls must contribute nothing, and a row that it discards must not fail.
+        // The operands are also evaluated for the rows that the join discards, so they must not be able to fail.
         return AggregateDecomposition.isDecomposable(call)
                 && !ColumnSet.of(operands).intersects(buildColumns)
-                && !(padsProbe && call.arguments().isEmpty())
-                && operands.stream().allMatch(ColumnReference.class::isInstance);
+                && operands.stream().noneMatch(operand -> Expressions.containsNode(operand, EagerAggregation::canFail));
+    }
+
+    private static boolean canFail(Expression node) {
+        return (node instanceof Expression.Call
+                        || node instanceof Expression.Cast
+                        || node instanceof Expression.ArrayComparison)
+                && !ColumnSet.of(node).isEmpty();
     }
 
     /** Returns a key for each column of {@code input} that {@code expressions} read. */

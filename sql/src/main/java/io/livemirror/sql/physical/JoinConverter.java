@@ -88,6 +88,9 @@ final class JoinConverter {
     }
 
     private static Layout convertDependentJoin(LogicalNode node, Join join, ColumnSet required) {
+        if (!join.membershipTests().isEmpty()) {
+            throw new IllegalStateException("a dependent join has membershipTests=" + join.membershipTests());
+        }
         LogicalNode subquery = node.getSecondInput().addFilter(join.conjuncts());
         Layout input = projectInput(node.getInput(), node.findRequiredInputColumns(required))
                 .buildLayout();

@@ -38,7 +38,7 @@ class PlanShapeTest {
             SELECT 1 FROM orders JOIN parcel USING (order_id) | Gather(colocated INNER(parcel, orders))
             SELECT 1 FROM parcel p, hub h WHERE p._source = h._source AND p.hub_id = h.hub_id | Gather(colocated INNER(parcel, hub))
             SELECT 1 FROM hub JOIN parcel USING (hub_id) | Gather(INNER(parcel, Broadcast(Gather(hub))))
-            SELECT name, count(parcel_id), avg(weight) FROM hub LEFT JOIN parcel USING (hub_id) GROUP BY 1 | SINGLE(RIGHT(FINAL(Gather(PARTIAL(parcel))), Gather(hub)))
+            SELECT name, count(*), avg(weight) FILTER (WHERE status = 'a') FROM hub LEFT JOIN parcel USING (hub_id) GROUP BY 1 | SINGLE(RIGHT(FINAL(Gather(PARTIAL(parcel))), Gather(hub)))
             SELECT 1 FROM hub WHERE hub_id NOT IN (SELECT hub_id FROM parcel) | Gather(NULL_AWARE_ANTI(hub, Broadcast(FINAL(Gather(PARTIAL(parcel))))))
             SELECT 1 FROM parcel JOIN orders ON parcel_id = customer_id | INNER(Gather(parcel), Gather(orders))
             SELECT 1 FROM parcel LEFT JOIN hub USING (hub_id) WHERE name = 'a' | Gather(INNER(parcel, Broadcast(Gather(hub))))
