@@ -6,7 +6,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expressions;
 import java.util.IdentityHashMap;
 
-/** Limits the size of bound expressions. BETWEEN, NULLIF and a simple CASE repeat an operand, so nesting them doubles it. */
+/** Limits the size of bound expressions. BETWEEN and a simple CASE repeat an operand, so nesting them doubles it. */
 final class ExpressionSizes {
     private static final int MAX_NODE_COUNT = 200_000;
 

@@ -91,16 +91,21 @@ class PlannerFuzzTest {
 
     @Test
     void refusesExpressionsThatExpandExponentially() {
-        for (String template : List.of(
-                "(%s BETWEEN false AND true)",
-                "CASE %s WHEN true THEN true WHEN false THEN false END", "nullif(%s, false)")) {
-            String expression = "(hub_id = 1)";
-            for (int level = 0; level < 60; level++) {
-                expression = template.formatted(expression);
-            }
-            String sql = "SELECT " + expression + " FROM hub";
-            assertThatThrownBy(() -> catalog.planQuery(sql)).hasMessageContaining("limit of 200000 nodes");
+        for (String template :
+                List.of("(%s BETWEEN false AND true)", "CASE %s WHEN true THEN true WHEN false THEN false END")) {
+            assertThatThrownBy(() -> catalog.planQuery(nestTemplate(template)))
+                    .hasMessageContaining("limit of 200000 nodes");
         }
+        // NULLIF evaluates its operand once, so nesting it stays linear.
+        assertThat(catalog.planQuery(nestTemplate("nullif(%s, false)"))).isNotNull();
+    }
+
+    private static String nestTemplate(String template) {
+        String expression = "(hub_id = 1)";
+        for (int level = 0; level < 60; level++) {
+            expression = template.formatted(expression);
+        }
+        return "SELECT " + expression + " FROM hub";
     }
 
     /** Returns the number of queries that were planned. */
