@@ -51,12 +51,16 @@
       <artifactId>parquet-hadoop</artifactId>
       <version>1.18.2</version>
     </dependency>
-    <!-- Parquet's signatures mention Hadoop classes, which the export never loads. -->
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+      <version>1.14.1</version>
+    </dependency>
+    <!-- Parquet's reader loads a few Hadoop classes. Hadoop's runtime is not needed. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-client-api</artifactId>
       <version>3.5.0</version>
-      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

@@ -39,6 +39,11 @@ public final class IngestClient implements AutoCloseable {
         return new IngestClient(ClientOptions.forServers(servers));
     }
 
+    /** Fetches the current definitions of all tables, with the former names of their columns. */
+    public Description describeCluster() {
+        return fetchDescription(null);
+    }
+
     /** Fetches the current definitions of all tables. */
     public List<TableSchema> listTables() {
         return fetchDescription(null).tables();

@@ -8,6 +8,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.protocol.ingest.IngestMessage.Description;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies a JSON Lines change log to a batch builder, flushing whenever the input pauses. */
 public final class ChangeLogReader {
     private final ChangeBatchBuilder writer;
-    private final Supplier<List<TableSchema>> tableSupplier;
+    private final Supplier<Description> tableSupplier;
     private final Map<String, RowParser> tables = new HashMap<>();
     private List<TableSchema> schemas = List.of();
     private long beginLineNumber;
@@ -29,7 +30,7 @@ public final class ChangeLogReader {
     private @Nullable Long lastCommitTimestamp;
 
     /** Creates a reader that calls {@code tableSupplier} again when a record does not match the definitions it has. */
-    public ChangeLogReader(ChangeBatchBuilder writer, Supplier<List<TableSchema>> tableSupplier) {
+    public ChangeLogReader(ChangeBatchBuilder writer, Supplier<Description> tableSupplier) {
         this.writer = writer;
         this.tableSupplier = tableSupplier;
     }
@@ -85,14 +86,15 @@ public final class ChangeLogReader {
         try {
             return ChangeRecord.parse(line, this::findTable);
         } catch (LivemirrorException e) {
-            List<TableSchema> currentSchemas = tableSupplier.get();
-            if (currentSchemas.equals(schemas)) {
+            Description description = tableSupplier.get();
+            if (description.tables().equals(schemas)) {
                 throw e;
             }
-            schemas = currentSchemas;
+            schemas = description.tables();
             tables.clear();
             for (TableSchema schema : schemas) {
-                RowParser table = new RowParser(schema);
+                RowParser table =
+                        new RowParser(schema, description.formerColumnIds().getOrDefault(schema.id(), Map.of()));
                 tables.put(schema.formatName(), table);
                 tables.put(schema.schemaName() + "." + schema.name(), table);
             }

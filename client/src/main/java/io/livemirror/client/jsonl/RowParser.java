@@ -28,10 +28,12 @@ final class RowParser {
     private final TableSchema schema;
     private final Map<String, Integer> columnIndexes = new HashMap<>();
 
-    RowParser(TableSchema schema) {
+    /** A current name takes precedence over a former one. A dropped column has the index -1, and its values are ignored. */
+    RowParser(TableSchema schema, Map<String, Integer> formerColumnIds) {
         this.schema = schema;
         key = new ChangeRow(schema);
         row = new ChangeRow(schema);
+        formerColumnIds.forEach((name, columnId) -> columnIndexes.put(name, schema.findColumnIndex(columnId)));
         for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
             columnIndexes.put(schema.columns().get(columnIndex).name().intern(), columnIndex);
         }
@@ -46,6 +48,11 @@ final class RowParser {
         target.clear();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int columnIndex = findColumnIndex(name);
+            if (columnIndex < 0) {
+                parser.nextToken();
+                parser.skipChildren();
+                continue;
+            }
             ColumnSchema column = schema.columns().get(columnIndex);
             if (!target.isOmitted(columnIndex)) {
                 throw createError(SqlState.DUPLICATE_COLUMN, name, ": the column appears twice");

@@ -9,11 +9,13 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
+import io.livemirror.protocol.ingest.IngestMessage.Description;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,12 +105,13 @@ class ChangeLogReaderTest {
         batches.clear();
         ChangeBatchBuilder builder = new ChangeBatchBuilder(
                 0, (_, batch) -> batches.add(HexFormat.of().formatHex(batch)));
-        new ChangeLogReader(builder, () -> List.of(TABLE)).copyRecords(new ByteArrayInputStream(log) {
-            @Override
-            public synchronized int available() {
-                return 1;
-            }
-        });
+        new ChangeLogReader(builder, () -> new Description(List.of(TABLE), List.of(), Map.of()))
+                .copyRecords(new ByteArrayInputStream(log) {
+                    @Override
+                    public synchronized int available() {
+                        return 1;
+                    }
+                });
         return List.copyOf(batches);
     }
 }

@@ -10,7 +10,9 @@ import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a table's next definition, and refuses the changes that stored rows cannot follow without a reload. */
@@ -24,6 +26,7 @@ public final class TableEditor {
     private final String schemaName;
     private final @Nullable TableSchema previousSchema;
     private final List<ColumnSchema> columns = new ArrayList<>();
+    private final Map<String, Integer> formerColumnIds = new HashMap<>();
     private String name;
     private List<Integer> keyColumnIds = List.of();
     private List<Integer> shardKeyColumnIds = List.of();
@@ -54,6 +57,7 @@ public final class TableEditor {
         editor.columns.addAll(schema.columns());
         editor.keyColumnIds = schema.keyColumnIds();
         editor.shardKeyColumnIds = table.shardKeyColumnIds();
+        editor.formerColumnIds.putAll(table.formerColumnIds());
         editor.nextColumnId = table.nextColumnId();
         return editor;
     }
@@ -96,11 +100,13 @@ public final class TableEditor {
             shardKeyColumnIds = List.of();
         }
         columns.remove(column);
+        formerColumnIds.put(columnName, column.id());
     }
 
     public void renameColumn(String columnName, String newName) {
         ColumnSchema column = getColumn(columnName);
         requireUnusedName(newName);
+        formerColumnIds.put(columnName, column.id());
         replaceColumn(column, newName, column.type(), column.nullable());
     }
 
@@ -146,7 +152,7 @@ public final class TableEditor {
         if (previousSchema != null && !schema.equals(previousSchema)) {
             schema = buildSchema(previousSchema.version() + 1);
         }
-        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId);
+        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds);
     }
 
     private TableSchema buildSchema(int version) {

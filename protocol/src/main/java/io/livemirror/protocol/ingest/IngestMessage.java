@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A message on the ingest port. A connection starts with one {@link Request}, and carries at most one source. */
@@ -24,8 +25,14 @@ public sealed interface IngestMessage {
         }
     }
 
-    /** The cluster's tables, and the ingest addresses of its nodes. */
-    record Description(List<TableSchema> tables, List<String> servers) implements IngestMessage {}
+    /**
+     * The cluster's tables, and the ingest addresses of its nodes.
+     *
+     * @param formerColumnIds by table id, the column that had each name before a rename or a drop
+     */
+    record Description(
+            List<TableSchema> tables, List<String> servers, Map<Integer, Map<String, Integer>> formerColumnIds)
+            implements IngestMessage {}
 
     /** An encoded change batch. */
     record Changes(byte[] encodedBatch) implements IngestMessage {}

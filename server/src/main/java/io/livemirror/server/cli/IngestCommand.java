@@ -66,7 +66,7 @@ final class IngestCommand implements Callable<Integer> {
     private void sendInput(InputStream input, IngestClient client, SourceWriter writer) {
         try (input) {
             try {
-                new ChangeLogReader(writer, client::listTables).copyRecords(input);
+                new ChangeLogReader(writer, client::describeCluster).copyRecords(input);
             } finally {
                 writer.awaitSaved(Duration.ofNanos(Long.MAX_VALUE));
             }

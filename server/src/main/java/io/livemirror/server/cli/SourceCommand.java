@@ -1,11 +1,15 @@
 package io.livemirror.server.cli;
 
+import io.livemirror.client.IngestClient;
+import io.livemirror.client.SourceWriter;
 import io.livemirror.connector.postgres.SourceComparer;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.server.load.FileLoader;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
@@ -77,6 +81,43 @@ final class SourceCommand {
                     "livemirror: some tables differ. Rows that change every few milliseconds also do, so repeat this while they are idle.");
         }
         return isEqual ? 0 : 1;
+    }
+
+    @Command(
+            name = "load",
+            description = "Replaces a pushed source's rows of a table with those of CSV or Parquet files.")
+    int loadFiles(
+            @Option(
+                            names = "--servers",
+                            required = true,
+                            split = ",",
+                            paramLabel = "HOST:PORT",
+                            description = "The ingest ports of any nodes.")
+                    List<String> servers,
+            @Option(
+                            names = "--source",
+                            required = true,
+                            paramLabel = "NAME",
+                            description = "The source that the rows belong to.")
+                    String sourceName,
+            @Option(names = "--table", required = true, paramLabel = "NAME", description = "The table to load.")
+                    String tableName,
+            @Option(
+                            names = "--delimiter",
+                            defaultValue = ",",
+                            paramLabel = "CHARACTER",
+                            description = "The field separator of CSV files.")
+                    char delimiter,
+            @Mixin CredentialOptions credentials,
+            @Parameters(arity = "1..*", paramLabel = "FILE", description = "A .parquet file, or CSV with a header.")
+                    List<Path> files) {
+        try (IngestClient client = new IngestClient(credentials.createClientOptions(servers));
+                SourceWriter writer = client.openSource(sourceName)) {
+            long rowCount = new FileLoader(writer, client.getTable(tableName), delimiter).loadFiles(files);
+            System.out.println(
+                    "{\"row_count\":%d,\"saved_sequence\":%d}".formatted(rowCount, writer.getSavedSequence()));
+        }
+        return 0;
     }
 
     private static String formatResult(SourceComparer.Result result) {

@@ -23,6 +23,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.net.SocketException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,7 +146,10 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                                 .toList(),
                         catalog.nodes().values().stream()
                                 .map(IngestConnection::formatAddress)
-                                .toList()));
+                                .toList(),
+                        catalog.tables().values().stream()
+                                .collect(Collectors.toMap(
+                                        table -> table.schema().id(), TableDefinition::formerColumnIds))));
             }
         } catch (LivemirrorException e) {
             onRejected(e);

@@ -1,0 +1,143 @@
+package io.livemirror.distribution;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.CommandResult;
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code livemirror source load}, and pushed logs that continue it across schema changes. */
+class FileLoadTest {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new TestCluster(1, "1g");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createTable() throws Exception {
+        cluster.execute(
+                "CREATE TABLE item (id bigint PRIMARY KEY, note text, price numeric(7,2) DEFAULT 9); CREATE SOURCE shard");
+    }
+
+    @AfterEach
+    void dropTable() throws Exception {
+        cluster.execute("DROP TABLE item; DROP SOURCE shard");
+    }
+
+    @Test
+    void csvAsASpreadsheetSavesItReplacesTheRows() throws Exception {
+        load(writeFile("old.csv", "id\n99\n")).requireSuccess();
+        Path first = writeFile("first.csv", "\uFEFF\"ID\",Note\r\n1,\"a,\"\"b\"\"\nü\"\r\n\r\n2,\"\"\r\n3,");
+        assertThat(load(first, writeFile("second.csv", "price,id\n1.5,4\n")).requireSuccess())
+                .isEqualTo("{\"row_count\":4,\"saved_sequence\":2}\n");
+        waitForRows("TABLE item ORDER BY id", "1|a,\"b\"\nü|9.00", "2||9.00", "3|null|9.00", "4|null|1.50");
+    }
+
+    @Test
+    void invalidFileNamesItsCauseAndIsNeverShownInPart() throws Exception {
+        assertThat(load(writeFile("header.csv", "id,colour\n")).requireFailure())
+                .contains("header.csv", "no column \"colour\"");
+        assertThat(load(writeFile("fields.csv", "id,note\n1\n")).requireFailure())
+                .contains("line 2", "1 fields");
+        assertThat(load(writeFile("text.parquet", "id\n1\n")).requireFailure()).contains("not a valid Parquet file");
+        assertThat(load(Files.writeString(
+                                directory.resolve("latin.csv"), "id,note\n1,ü\n", StandardCharsets.ISO_8859_1))
+                        .requireFailure())
+                .contains("UTF-8");
+        load(writeFile("good.csv", "id\n1\n")).requireSuccess();
+        String manyRows =
+                IntStream.range(0, 30_000).mapToObj(id -> id + "\n").collect(Collectors.joining("", "id\n", "x\n"));
+        assertThat(load(writeFile("value.csv", manyRows)).requireFailure())
+                .contains("line 30002", "saved_sequence is 2", "column \"id\"", "\"x\"");
+        waitUntil(
+                () -> assertThatThrownBy(() -> cluster.queryRows("TABLE item")).hasMessageContaining("is incomplete"));
+    }
+
+    @Test
+    void parquetOfAnotherWriterInEveryCompression() throws Exception {
+        cluster.execute("""
+                ALTER TABLE item ADD b boolean, ADD r real, ADD big numeric(30,2), ADD day date, ADD tm time, ADD ts timestamp,
+                    ADD ns timestamptz, ADD u uuid, ADD bytes bytea, ADD unsigned bigint""");
+        List<Path> files = new ArrayList<>();
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+            for (String codec : List.of("snappy", "zstd", "gzip", "lz4_raw", "uncompressed")) {
+                files.add(directory.resolve(codec + ".parquet"));
+                Sql.execute(duckDb, """
+                        COPY (SELECT i + %d AS id, CASE WHEN i %% 2 = 0 THEN 'ü' END AS note, -1.25 AS price, true AS b, 0.1::real AS r,
+                            '-1234567890123456789012345678.91'::decimal(30,2) AS big, DATE 'infinity' AS day, TIME '10:00:00.000001' AS tm,
+                            TIMESTAMP '1969-12-31 23:59:59.5' AS ts, '2027-01-06 10:00:00.0000016'::timestamp_ns AS ns,
+                            'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid AS u, unhex('00ff') AS bytes, 4294967295::uinteger AS unsigned
+                        FROM range(5000) t (i)) TO '%s' (COMPRESSION %s, ROW_GROUP_SIZE 2048)""".formatted(files.size() * 5000, files.getLast(), codec));
+            }
+        }
+        load(files.toArray(Path[]::new)).requireSuccess();
+        waitForRows(
+                "SELECT count(*), count(note), price, b, r, big, day, tm, ts, ns, u, bytes, unsigned FROM item GROUP BY 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13",
+                "25000|12500|-1.25|t|0.1|-1234567890123456789012345678.91|infinity|10:00:00.000001|1969-12-31 23:59:59.5"
+                        + "|2027-01-06 10:00:00.000002+00|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|\\x00ff|4294967295");
+    }
+
+    @Test
+    void logOfAShardThatHasNotMigratedUsesFormerColumnNames() throws Exception {
+        load(writeFile("rows.csv", "id,note\n1,a\n")).requireSuccess();
+        cluster.execute("ALTER TABLE item RENAME note TO remark; ALTER TABLE item DROP price");
+        cluster.ingest("shard", """
+                {"op":"begin","sequence":2,"commit_timestamp":1000}
+                {"op":"insert","table":"item","row":{"id":2,"price":{"any":[1]},"note":"old name"}}
+                {"op":"update","table":"item","row":{"id":1,"remark":"new name"}}
+                {"op":"commit"}
+                """).requireSuccess();
+        waitForRows("TABLE item ORDER BY id", "1|new name", "2|old name");
+    }
+
+    private Path writeFile(String name, String content) throws IOException {
+        return Files.writeString(directory.resolve(name), content);
+    }
+
+    private static CommandResult load(Path... files) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(
+                "source",
+                "load",
+                "--servers",
+                cluster.getIngestAddresses().getFirst(),
+                "--source",
+                "shard",
+                "--table",
+                "item"));
+        List.of(files).forEach(file -> arguments.add(file.toString()));
+        return Commands.runLivemirror(arguments.toArray(String[]::new));
+    }
+
+    private static void waitForRows(String sql, String... expectedRows) {
+        waitUntil(() -> assertThat(cluster.queryRows(sql)).containsExactly(expectedRows));
+    }
+}

@@ -1,0 +1,64 @@
+package io.livemirror.server.load;
+
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.QuoteMode;
+import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads UTF-8 CSV with a header, in which NULL is an empty field and an empty string is {@code ""}, as COPY writes it. */
+final class CsvFileReader implements RowFileReader {
+    private final CSVParser parser;
+    private final Iterator<CSVRecord> records;
+
+    CsvFileReader(Path file, char delimiter) throws IOException {
+        CSVFormat format = CSVFormat.DEFAULT
+                .builder()
+                .setDelimiter(delimiter)
+                .setNullString("")
+                .setQuoteMode(QuoteMode.ALL_NON_NULL)
+                .get();
+        parser = format.parse(new InputStreamReader(
+                BOMInputStream.builder().setPath(file).get(), StandardCharsets.UTF_8.newDecoder()));
+        records = parser.iterator();
+    }
+
+    @Override
+    public List<String> readColumnNames() throws IOException {
+        @Nullable String[] header = readRow();
+        if (header == null) {
+            throw new IOException("the file is empty; expected a header of column names");
+        }
+        return Arrays.stream(header)
+                .map(name -> name == null ? "" : name.strip())
+                .toList();
+    }
+
+    @Override
+    public @Nullable String @Nullable [] readRow() throws IOException {
+        try {
+            return records.hasNext() ? records.next().values() : null;
+        } catch (UncheckedIOException exception) {
+            throw new IOException("it is not valid UTF-8 CSV: " + exception.getMessage(), exception);
+        }
+    }
+
+    @Override
+    public String describePosition() {
+        return "line " + parser.getCurrentLineNumber();
+    }
+
+    @Override
+    public void close() throws IOException {
+        parser.close();
+    }
+}

@@ -1,0 +1,19 @@
+package io.livemirror.server.load;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a file, with each value in PostgreSQL's text format. */
+interface RowFileReader extends Closeable {
+    /** Must be called once, before {@link #readRow}. */
+    List<String> readColumnNames() throws IOException;
+
+    /** Returns null at the end of the file. */
+    @Nullable
+    String @Nullable [] readRow() throws IOException;
+
+    /** Names the row that was read last, such as {@code line 7}. */
+    String describePosition();
+}
