@@ -30,11 +30,12 @@ import picocli.CommandLine.Option;
 public final class BenchCommand implements Subcommand, Callable<Integer> {
     private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 16;
 
-    @Option(names = "--rate", description = "Changes per second, in all sources.")
+    @Option(names = "--rate", paramLabel = "N", description = "Changes per second, in all sources.")
     long rate = 1_800_000;
 
     @Option(
             names = "--duration",
+            paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "5m",
             description = "The measured time, after the warm-up.")
@@ -42,18 +43,22 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
 
     @Option(
             names = "--warm-up",
+            paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "30s",
             description = "The time under load before the measurement.")
     Duration warmUp = Duration.ZERO;
 
-    @Option(names = "--rows", description = "The number of preloaded rows.")
+    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows.")
     long rowCount = 200_000_000;
 
-    @Option(names = "--scenario", description = "One of: ${COMPLETION-CANDIDATES}.")
+    @Option(names = "--scenario", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     Scenario scenario = Scenario.DEFAULT;
 
-    @Option(names = "--bulk-size", description = "The changes per bulk transaction in the large-transaction scenario.")
+    @Option(
+            names = "--bulk-size",
+            paramLabel = "N",
+            description = "The changes per bulk transaction in the large-transaction scenario.")
     int bulkChangeCount = 1_000_000;
 
     @Option(names = "--no-queries", description = "Runs only the lag probes.")
@@ -64,6 +69,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
 
     @Option(
             names = "--inject",
+            paramLabel = "DEFECT",
             description = "Corrupts one transaction, which must fail the run. One of: ${COMPLETION-CANDIDATES}.")
     @Nullable
     InjectedDefect defect;
@@ -75,7 +81,10 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     @Nullable
     String peerName;
 
-    @Option(names = "--peer-connections", description = "The number of connections that apply changes to PostgreSQL.")
+    @Option(
+            names = "--peer-connections",
+            paramLabel = "N",
+            description = "The number of connections that apply changes to PostgreSQL.")
     int peerConnectionCount = 16;
 
     @Mixin

@@ -41,17 +41,18 @@ public final class GenerateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--schema", description = "Prints the SQL that creates the tables and sources, and exits.")
     boolean printsSchema;
 
-    @Option(names = "--rate", description = "Changes per second, in all sources.")
+    @Option(names = "--rate", paramLabel = "N", description = "Changes per second, in all sources.")
     long rate = 10_000;
 
     @Option(
             names = "--duration",
+            paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "10s",
             description = "The time that the changes span.")
     Duration duration = Duration.ZERO;
 
-    @Option(names = "--rows", description = "The number of preloaded rows, in all sources.")
+    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows, in all sources.")
     long rowCount = 100_000;
 
     @Option(
@@ -61,7 +62,10 @@ public final class GenerateCommand implements Subcommand, Callable<Integer> {
     @Nullable
     String sourceName;
 
-    @Option(names = "--from-sequence", description = "Omits each source's transactions before this sequence.")
+    @Option(
+            names = "--from-sequence",
+            paramLabel = "N",
+            description = "Omits each source's transactions before this sequence.")
     long firstSequence = 1;
 
     @Option(

@@ -29,7 +29,10 @@ public final class TpchCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--nodes", description = "The number of local nodes, which share all cores.")
     int nodeCount = 1;
 
-    @Option(names = "--sources", description = "The number of sources among which the rows are divided.")
+    @Option(
+            names = "--sources",
+            paramLabel = "N",
+            description = "The number of sources among which the rows are divided.")
     int sourceCount = 1;
 
     @Option(names = "--runs", description = "The timed runs of each query, of which the median counts.")

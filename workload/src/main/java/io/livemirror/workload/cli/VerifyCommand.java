@@ -28,10 +28,13 @@ import picocli.CommandLine.Option;
 public final class VerifyCommand implements Subcommand, Callable<Integer> {
     private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 8;
 
-    @Option(names = "--rate", description = "Changes per second. The default is 10,000 per core.")
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Changes per second. The default depends on the core count.")
     long rate = 10_000L * Runtime.getRuntime().availableProcessors();
 
-    @Option(names = "--rows", description = "The number of preloaded rows.")
+    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows.")
     long rowCount = 2_000_000;
 
     @Option(
@@ -45,6 +48,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
 
     @Option(
             names = "--duration",
+            paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "0s",
             description = "The least time under load. A local cluster repeats the schedule until then.")
@@ -52,6 +56,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
 
     @Option(
             names = "--interval",
+            paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "3s",
             description = "The time between a recovery and the next fault or restart.")

@@ -19,14 +19,15 @@ final class WorkloadOptions {
     /** The longest preload for which generators that share a start time leave room. */
     private static final long SHARED_EPOCH_LEAD_MICROS = 60 * Timestamps.MICROS_PER_MINUTE;
 
-    @Option(names = "--seed", description = "Seeds all generated values.")
+    @Option(names = "--seed", paramLabel = "N", description = "Seeds all generated values.")
     long seed = 1;
 
-    @Option(names = "--sources", description = "The number of sources.")
+    @Option(names = "--sources", paramLabel = "N", description = "The number of sources.")
     int sourceCount = 48;
 
     @Option(
             names = "--tick",
+            paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "4ms",
             description = "How often each source sends its changes and a heartbeat.")
