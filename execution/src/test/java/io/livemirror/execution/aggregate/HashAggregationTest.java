@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.livemirror.core.type.DataType;
@@ -71,12 +72,23 @@ class HashAggregationTest {
             var_samp   | int4     | 1                                           | null
             var_pop    | int4     | 1;2;4                                       | 1.5555555555555556
             stddev     | numeric  | 1.5;2.5;4                                   | 1.2583057392117916
-            stddev_pop | float8   | 2;4;4;4;5;5;7;9                             | 2
+            stddev_pop | float8   | 2;6                                         | 2
             variance   | float8   | 1;Infinity                                  | NaN
             mode       | text     | b;a;b;a;c                                   | a
             approx_count_distinct | int4 | 0;1;1;null;2                         | 3
             """)
     void functionReturnsPostgresResult(String name, String typeName, String values, String expected) {
+        assertThat(computeText(name, typeName, values)).isEqualTo(expected);
+    }
+
+    /** The last digit depends on the order in which threads merge their states, as in PostgreSQL's parallel plans. */
+    @Test
+    void floatingPointMomentsMergeWithinRoundingError() {
+        assertThat(Double.parseDouble(computeText("stddev_pop", "float8", "2;4;4;4;5;5;7;9")))
+                .isCloseTo(2, within(4 * Math.ulp(2.0)));
+    }
+
+    private String computeText(String name, String typeName, String values) {
         DataType type = TypeNames.resolveType(typeName, List.of());
         List<Batch> batches = Arrays.stream(values.split(";", -1))
                 .map(text -> text.equals("null") ? null : TextFormat.parseObject(type, text, ZoneOffset.UTC))
@@ -86,8 +98,7 @@ class HashAggregationTest {
         AggregateCall call =
                 AggregateFunctions.createCall(name, List.of(0), List.of(type), false, AggregateCall.NO_FILTER, order);
         Object result = computeValue(List.of(type), batches, call);
-        assertThat(result == null ? "null" : TextFormat.formatObject(call.resultType(), result, ZoneOffset.UTC))
-                .isEqualTo(expected);
+        return result == null ? "null" : TextFormat.formatObject(call.resultType(), result, ZoneOffset.UTC);
     }
 
     @Test
