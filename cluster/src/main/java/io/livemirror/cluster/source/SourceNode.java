@@ -97,6 +97,7 @@ public final class SourceNode implements IngestService, ServingStores {
             }
         }
         applyCatalog(catalog);
+        log.setUnknownGroupHandler(this::openFormerMember);
         catalogs.addListener(newer -> logExecutor.execute(() -> applyCatalog(newer)));
     }
 
@@ -232,6 +233,13 @@ public final class SourceNode implements IngestService, ServingStores {
                 replicas.put(
                         definition.id(), new SourceReplica(this, log, definition, definition.id() >= firstNewSourceId));
             }
+        }
+    }
+
+    private void openFormerMember(int sourceId) {
+        SourceDefinition definition = catalog.sources().get(sourceId);
+        if (definition != null) {
+            replicas.put(sourceId, new SourceReplica(this, log, definition, false));
         }
     }
 

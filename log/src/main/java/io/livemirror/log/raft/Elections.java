@@ -14,6 +14,7 @@ final class Elections {
     private long deadlineNanos;
     private long leaderContactNanos;
     private boolean yieldedToCandidate;
+    private int supportedCandidateId;
     private @Nullable CompletableFuture<Boolean> forcedElection;
 
     Elections(RaftGroup group, ReplicatedLog node, GroupLog log) {
@@ -26,14 +27,28 @@ final class Elections {
     void onLeaderContact() {
         ballot = null;
         yieldedToCandidate = false;
+        supportedCandidateId = 0;
         leaderContactNanos = node.getNowNanos();
         setDeadline(timeoutNanos + computeStaggerNanos());
         completeForcedElection(false);
     }
 
-    /** Campaigns without waiting for the election timeout, because the leader is known to be gone. */
+    /** Campaigns without waiting for the election timeout, because no leader exists. */
     void scheduleCampaign() {
         setDeadline(computeStaggerNanos());
+    }
+
+    /** Campaigns if the node that has gone is the leader, or the candidate that got this member's vote. */
+    void onDisconnected(int nodeId) {
+        if (group.getLeaderId() == nodeId || supportedCandidateId == nodeId) {
+            supportedCandidateId = 0;
+            group.forgetLeader();
+            scheduleCampaign();
+        }
+    }
+
+    boolean hasMissedHeartbeats() {
+        return node.getNowNanos() - leaderContactNanos > 2 * node.getOptions().getHeartbeatNanos();
     }
 
     void discardBallot() {
@@ -119,6 +134,7 @@ final class Elections {
                 group.enterTerm(request.term(), granted);
             }
             if (granted) {
+                supportedCandidateId = senderId;
                 setDeadline(timeoutNanos + computeStaggerNanos());
             }
         }

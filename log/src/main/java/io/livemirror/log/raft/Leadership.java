@@ -219,10 +219,12 @@ final class Leadership {
                 sendAppend(follower, snapshot, List.of(), confirms);
             }
         }
+        // A member that stored its own uncommitted removal could have the longest log and be unable to campaign.
+        long lastIndex = isVoter(follower) ? log.getLastIndex() : group.getCommitIndex();
         while (follower.responsive
-                && follower.nextIndex <= log.getLastIndex()
+                && follower.nextIndex <= lastIndex
                 && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1) < group.getWindowBytes()) {
-            List<LogEntry> entries = follower.reader.read(follower.nextIndex, log.getLastIndex());
+            List<LogEntry> entries = follower.reader.read(follower.nextIndex, lastIndex);
             if (entries.isEmpty()) {
                 break;
             }

@@ -65,7 +65,7 @@ final class MembershipController {
     /** Starts a transfer if a voter is a better leader, and cancels one that has taken too long. */
     void considerTransfer() {
         if (successor != null) {
-            if (node.getNowNanos() - transferDeadlineNanos > 0) {
+            if (node.getNowNanos() - transferDeadlineNanos > 0 || !successor.responsive) {
                 successor.currentTickCount = 0;
                 successor = null;
             }

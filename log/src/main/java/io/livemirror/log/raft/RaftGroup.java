@@ -114,6 +114,11 @@ public final class RaftGroup {
         return following != null && leaderKnown ? following.leaderId : 0;
     }
 
+    /** Like {@link #getLeaderId}, but returns 0 if the leader has been silent, as it may be about to be replaced. */
+    public int getResponsiveLeaderId() {
+        return leadership == null && elections.hasMissedHeartbeats() ? 0 : getLeaderId();
+    }
+
     public boolean isLeader() {
         return leadership != null;
     }
@@ -237,9 +242,8 @@ public final class RaftGroup {
     void onDisconnected(int nodeId) {
         if (leadership != null) {
             leadership.onDisconnected(nodeId);
-        } else if (getLeaderId() == nodeId) {
-            forgetLeader();
-            elections.scheduleCampaign();
+        } else {
+            elections.onDisconnected(nodeId);
         }
     }
 

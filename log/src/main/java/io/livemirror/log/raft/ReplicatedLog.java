@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -33,6 +34,7 @@ public final class ReplicatedLog implements Closeable {
     private final Int2ObjectHashMap<RaftGroup> groups = new Int2ObjectHashMap<>();
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
+    private IntConsumer unknownGroupHandler = _ -> {};
     private long nextTickNanos;
     private long nextDeadlineNanos;
     private long entryCount;
@@ -73,6 +75,14 @@ public final class ReplicatedLog implements Closeable {
         groups.put(groupId, group);
         group.markChanged();
         return group;
+    }
+
+    /**
+     * Sets the callback that may open a group whose candidate asks for this node's vote. A node that has lost its disk
+     * can still be a voter of a group that is moving away from it.
+     */
+    public void setUnknownGroupHandler(IntConsumer handler) {
+        unknownGroupHandler = handler;
     }
 
     /** Discards a group for ever. */
@@ -217,6 +227,8 @@ public final class ReplicatedLog implements Closeable {
                     RaftGroup group = groups.get(message.groupId());
                     if (group != null) {
                         group.onMessage(senderNodeId, message);
+                    } else if (message instanceof Message.VoteRequest) {
+                        unknownGroupHandler.accept(message.groupId());
                     }
                 }
             });

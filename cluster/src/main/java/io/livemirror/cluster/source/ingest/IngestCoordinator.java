@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves the one current stream of a source on this node, or redirects it to the leader. Runs on the log thread. */
 public final class IngestCoordinator {
     /** How long a stream waits for an election to end before its sender is told to try any node. */
-    private static final long ELECTION_WAIT_MICROS = TimeUnit.MILLISECONDS.toMicros(300);
+    private static final long ELECTION_WAIT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
     private final RaftGroup group;
     private final SteadyClock clock;
@@ -97,13 +97,16 @@ public final class IngestCoordinator {
         if (stream == null) {
             return;
         }
-        int leaderId = group.getLeaderId();
+        int leaderId = group.getResponsiveLeaderId();
         if (tail != null) {
             leaderKnownMicros = clock.getMicros();
         }
         boolean obsolete = tail == null || (opened && openTerm != group.getTerm());
+        // A leader that has resigned within its term is cut off, and will not hear the election's result.
+        boolean cutOff = opened && openTerm == group.getTerm();
         if (obsolete
                 && (leaderId != 0
+                        || cutOff
                         || clock.getMicros() - Math.max(leaderKnownMicros, stream.getOpenMicros())
                                 > ELECTION_WAIT_MICROS)) {
             stream.redirect(leaderId);

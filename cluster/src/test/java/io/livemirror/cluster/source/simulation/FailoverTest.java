@@ -50,7 +50,7 @@ class FailoverTest {
     @Test
     void pausedLeaderIsReplacedAndLeadsAgainLater() {
         leader.process.pause();
-        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_500L);
+        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_000L);
 
         leader.process.resume();
         cluster.checkConvergence();
@@ -61,7 +61,7 @@ class FailoverTest {
         cluster.network.partition(1, 2);
         cluster.network.partition(1, 3);
 
-        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_500L);
+        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_000L);
     }
 
     @Test

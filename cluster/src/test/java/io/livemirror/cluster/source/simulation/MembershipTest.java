@@ -67,6 +67,17 @@ class MembershipTest {
     }
 
     @Test
+    void voterWithAnEmptyDiskVotesAfterThePlacementHasMovedOn() {
+        moveAndSettle(List.of(1, 2, 4));
+        cluster.nodes.forEach(SimulatedNode::cutPower);
+        cluster.getNode(4).wipeDisk();
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        cluster.nodes.forEach(SimulatedNode::start);
+
+        cluster.checkConvergence();
+    }
+
+    @Test
     void thirdVoterJoinsOnlyWhenBothOthersKnowOfIt() {
         moveAndSettle(List.of(1, 2));
         cluster.getNode(2).process.pause();

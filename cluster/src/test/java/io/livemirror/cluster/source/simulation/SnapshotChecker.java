@@ -130,6 +130,13 @@ final class SnapshotChecker {
         if (snapshotMicros == SourceWatermark.NO_WATERMARK || snapshotMicros == SourceWatermark.FINISHED_WATERMARK) {
             return;
         }
+        // A gateway refuses a snapshot that another source's horizon has passed, whatever its lag.
+        WatermarkView view = node.process.sourceNode.getWatermarks().getCurrentView();
+        if (snapshotMicros < view.getHorizonMicros()
+                && cluster.senders.stream()
+                        .anyMatch(sender -> view.findSource(sender.sourceId).watermarkMicros() > snapshotMicros)) {
+            return;
+        }
         long lagMicros = computeLagMicros(node);
         for (SimulatedSender sender : cluster.senders) {
             long includedSequence = sender.history.findSequenceAt(snapshotMicros);

@@ -32,6 +32,10 @@ class WatermarkTest {
     @Test
     void backwardJumpOfAllClocksIsReportedAsLagUntilTheyCatchUp() {
         try (SimulatedCluster cluster = startCluster()) {
+            // This source's watermark stops below the other's, whose later transactions the snapshot then excludes.
+            cluster.senders.getLast().generates = false;
+            cluster.senders.getLast().wallOffsetMicros = -3_000_000;
+            cluster.scheduler.runFor(20 * Scheduler.MILLISECOND);
             setClockOffset(cluster, -3_000_000);
             cluster.scheduler.runFor(2 * Scheduler.SECOND);
             assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(3)))
