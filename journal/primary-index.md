@@ -42,7 +42,13 @@ One table of 10 M rows and 10 columns, uniform updates, batches of 250, single r
 
 With 30 M rows and all mappings evicted by `MADV_PAGEOUT`, the first 30,000 updates took 96 µs each with plain page
 faults, and 18 µs with `MADV_WILLNEED` for each stage of a batch. That call is too expensive when pages are cached, so it
-is turned on by three slow batches in a row. Data larger than a machine's memory was not tested.
+is turned on by three slow batches in a row.
+
+On virtual machines with 1.6 GB of memory and 7.5 GB of files each, 73,000 changes/s per source held, but lag p99 was
+1.5 s while the disks read 230 MB/s. Row id maps had by then moved into the data files, where a fault reads megabytes
+around it. They are now marked for random access and requested with the batch. In the eviction test, with 15 M rows after
+12 M updates, that took an update from 46 to 36 µs and the bytes read from 167 to 117 MB, in one run each. The run on
+virtual machines was not repeated for this entry.
 
 ## Wrong guesses
 

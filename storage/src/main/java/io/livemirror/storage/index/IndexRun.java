@@ -40,9 +40,9 @@ public final class IndexRun implements AutoCloseable {
         this.mapping = mapping;
         this.object = object;
         // The replay thread then takes no page fault for a run that stays cached.
-        NativeMemory.adviseRange(mapping.getSegment().address(), getByteSize(), NativeMemory.Advice.POPULATE_READ);
+        NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.POPULATE_READ);
         MemorySegment payload = Envelope.readPayload(mapping.getSegment(), description);
-        NativeMemory.adviseRange(payload.address(), payload.byteSize(), NativeMemory.Advice.RANDOM_ACCESS);
+        NativeMemory.adviseSegment(payload, NativeMemory.Advice.RANDOM_ACCESS);
         long[] footer = readRecords(payload, 1);
         firstRowId = footer[0];
         endRowId = footer[1];

@@ -101,6 +101,7 @@ final class RunPartition {
     }
 
     void decodeEntries(PairArray target) {
+        NativeMemory.adviseRange(directoryAddress, getEndAddress() - directoryAddress, NativeMemory.Advice.WILL_NEED);
         for (int bucket = 0; bucket < getBucketCount(); bucket++) {
             int bounds = NativeMemory.getInt(getDirectoryAddress(bucket));
             long bucketCode = minCode + ((long) bucket << bucketShift);

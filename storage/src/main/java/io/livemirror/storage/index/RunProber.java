@@ -14,6 +14,9 @@ public final class RunProber {
     private static final long DISK_READ_NANOS = 10_000;
 
     private static final long MIN_DISK_STALL_NANOS = 200_000;
+    /** Covers a bucket that continues in the next page. */
+    private static final int READ_AHEAD_BYTES = 128;
+
     private static final int READ_AHEAD_BATCH_COUNT = 2_000;
     /** Consecutive slow batches that turn read-ahead on. One alone is usually a descheduled thread. */
     private static final int SLOW_BATCH_THRESHOLD = 3;
@@ -60,6 +63,11 @@ public final class RunProber {
         collectMatches(runs, codes, matches);
     }
 
+    /** Returns whether recent lookups have waited for the disk. */
+    public boolean isReadingAhead() {
+        return readAheadBatchCount > 0;
+    }
+
     private void collectCandidates(IndexRun[] runs, long[] codes, int[] indexes, int count) {
         candidateCount = 0;
         if (selected.length < count) {
@@ -104,7 +112,7 @@ public final class RunProber {
 
     private void readAddresses() {
         for (int index = 0; readAheadBatchCount > 0 && index < candidateCount; index++) {
-            NativeMemory.adviseRange(addresses[index], Long.BYTES, NativeMemory.Advice.WILL_NEED);
+            NativeMemory.adviseRange(addresses[index], READ_AHEAD_BYTES, NativeMemory.Advice.WILL_NEED);
         }
         for (int index = 0; index < candidateCount; index++) {
             values[index] = NativeMemory.getLong(addresses[index]);

@@ -9,6 +9,9 @@ public final class MemoryBudget implements AutoCloseable {
     /** The incomplete blocks of write buffers are on the heap, and with large values they are nearly all of a buffer. */
     private static final int BUFFER_HEAP_LIMIT_DIVISOR = 5;
 
+    /** The rest of the limit is for reserve pages, output buffers, and the batches that are applied before a pause. */
+    private static final double ACCOUNTED_SHARE = 0.8;
+
     private static final long MAX_RESERVE_BYTES = 64 << 20;
 
     private final long limitBytes;
@@ -62,7 +65,8 @@ public final class MemoryBudget implements AutoCloseable {
     public Pressure getPressure() {
         long heapBytes = bufferHeapAccount.getUsedBytes();
         long totalBytes = heapBytes + bufferAccount.getUsedBytes() + indexAccount.getUsedBytes();
-        double fraction = (double) Math.max(totalBytes, BUFFER_HEAP_LIMIT_DIVISOR * heapBytes) / limitBytes;
+        double fraction =
+                Math.max(totalBytes / ACCOUNTED_SHARE, (double) BUFFER_HEAP_LIMIT_DIVISOR * heapBytes) / limitBytes;
         if (fraction >= 1) {
             return Pressure.EXHAUSTED;
         }

@@ -20,6 +20,7 @@ public final class NativeMemory {
 
     /** Hints to the Linux kernel. Other systems ignore them. */
     public enum Advice {
+        NORMAL_ACCESS(0),
         RANDOM_ACCESS(1),
         WILL_NEED(3),
         HUGE_PAGES(14),
@@ -73,6 +74,10 @@ public final class NativeMemory {
         } catch (Throwable e) {
             throw new IllegalStateException("madvise failed for advice=" + advice, e);
         }
+    }
+
+    public static void adviseSegment(MemorySegment segment, Advice advice) {
+        adviseRange(segment.address(), segment.byteSize(), advice);
     }
 
     private static @Nullable MethodHandle findMadvise() {

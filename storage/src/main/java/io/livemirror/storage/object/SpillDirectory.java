@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's local files, which are unlinked once mapped, and the reusable buffers of its outputs. Thread-safe. */
 public final class SpillDirectory implements AutoCloseable {
+    /** More buffers exist only while more outputs are open, as during a bulk load. */
+    private static final int MAX_FREE_BUFFER_COUNT = 3;
+
     private final Disk disk;
     private final Path directory;
     private final long bufferBytes;
@@ -37,7 +40,7 @@ public final class SpillDirectory implements AutoCloseable {
     }
 
     synchronized void releaseBuffer(MemorySegment buffer) {
-        if (isClosed) {
+        if (isClosed || freeBuffers.size() == MAX_FREE_BUFFER_COUNT) {
             NativeMemory.freeBytes(buffer.address());
         } else {
             freeBuffers.addLast(buffer);

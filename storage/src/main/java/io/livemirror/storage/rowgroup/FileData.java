@@ -8,10 +8,12 @@ import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.memory.Mapping;
+import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,9 +32,14 @@ public final class FileData extends RowData {
     /** Opens the file in {@code mapping}, which it then owns. */
     public FileData(Mapping mapping, String name) {
         this.mapping = mapping;
+        // A page fault normally reads megabytes around it, which suits only the columns.
+        NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.RANDOM_ACCESS);
         file = DataFile.open(mapping.getSegment(), name);
-        rowIds = RowIdMap.openMap(file.readSection(ROW_IDS_SECTION));
+        MemorySegment rowIdSection = file.readSection(ROW_IDS_SECTION);
+        rowIds = RowIdMap.openMap(rowIdSection);
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).get(Layouts.INT, 0);
+        long columnBytes = rowIdSection.address() - mapping.getSegment().address();
+        NativeMemory.adviseSegment(mapping.getSegment().asSlice(0, columnBytes), NativeMemory.Advice.NORMAL_ACCESS);
     }
 
     public static FileData openObject(SourceObjects objects, ObjectName name) throws IOException {

@@ -108,6 +108,14 @@ public final class RowIdMap {
         return computeRank(word, offset) | absentMask;
     }
 
+    /** Starts reading from disk the page that {@link #findRowIndex} needs for {@code rowId}. */
+    public void requestPage(long rowId) {
+        long wordIndex = (rowId - firstRowId) >>> IDS_PER_WORD_SHIFT;
+        if (layout == Layout.RANKED_BITMAP && wordIndex < wordCount) {
+            NativeMemory.adviseRange(wordsAddress + wordIndex * Long.BYTES, Long.BYTES, NativeMemory.Advice.WILL_NEED);
+        }
+    }
+
     /** Returns the number of rows whose id is below {@code rowId}. */
     public int countRowsBefore(long rowId) {
         if (rowId <= firstRowId) {

@@ -116,6 +116,12 @@ final class RowLocator {
             long rowId = candidates.getValue(index);
             candidateGroups[index] = rowId < floorRowId ? null : groupList.findGroup(rowId);
         }
+        for (int index = 0; runProber.isReadingAhead() && index < count; index++) {
+            RowGroup group = candidateGroups[index];
+            if (group != null) {
+                group.getRowIds().requestPage(candidates.getValue(index));
+            }
+        }
         for (int index = 0; index < count; index++) {
             RowGroup group = candidateGroups[index];
             candidateRowIndexes[index] =
