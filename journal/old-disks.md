@@ -25,8 +25,16 @@ availability: with one node down, restarting a second one stops the source.
 | A node restored from a backup was elected by the two other members of its old membership, which had been removed and had discarded their logs. Committed entries were lost. | A removed member keeps one committed position and refuses older candidates. A unanimous election includes the placement's members. |
 | A change from two voters to three committed on the leader and the new member. The leader lost its disk, and elected the other old member in the old membership. | That one kind of change needs both old voters. |
 | After a backward clock jump, a gateway that had just subscribed reported 75 ms of lag for a snapshot 1.9 s old. It kept a history of receipt times, and guessed where it had none. | The leader logs an estimate of the source's clock that does not move backward, and gateways keep no history. |
+| After all nodes restarted, a member that was still catching up had the longest log and refused every candidate. The first fix above had caused that. | A member that is a voter in neither log cannot object. |
+| After a backward clock jump, lag came from an unreachable replica that was ahead of the one that answers. | Lag uses the report that gives the watermark. |
+| A voter with an empty disk that the placement no longer named did not open the group, so no election could be unanimous. | A vote request opens the group. |
+| A member stored its own uncommitted removal. It then had the longest log and could not campaign. | Members without a vote receive only committed entries. |
 
-The first two appeared once each in the first 2,000 seeds.
+The first two appeared once each in the first 2,000 seeds, and the last two about 15 times in 100,000. Three reports were
+the simulator's own mistakes: it did not restart a node whose failed write stopped it after the fault phase, it wiped a
+disk before all members knew of a source, and it checked the lag of snapshots below the horizon, which a gateway refuses
+whatever their lag (2 seeds in 100,000). One bound in `WatermarkTest` depended on the order of two sources' watermarks;
+the test now fixes that order and keeps the bound.
 
 ## Rule removal
 

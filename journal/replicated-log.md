@@ -35,6 +35,19 @@ The cost is nearly all per cycle and not per entry, so the saving does not grow 
 Writing on the log thread would save two wake-ups per commit, but a leader with a slow disk could then not commit with
 its two followers.
 
+## Failover
+
+Three real nodes with three light sources, on 3 cores of the busy machine. The gap is the largest age of any sender's
+saved watermark, for a fault on each node in turn.
+
+| Fault | Gap, ms | After followers stopped redirecting senders to a silent leader |
+| --- | --- | --- |
+| SIGSTOP | 996, 861, 1,293 | 674, 857, 709 |
+| SIGKILL | 120, 112, 140 | 262, 209, 164 (the machine was busier: 71 against 41 without a fault) |
+| SIGTERM | 47, 51, 32 | 62, 61, 88 |
+
+A sender gives up on a paused leader after 400 ms, before the election, and a follower used to send it straight back.
+
 ## Preallocation
 
 The design asked for preallocated segments. With `O_DIRECT` and `O_DSYNC` on this machine's ext4, 1,000 writes each:
