@@ -22,8 +22,8 @@ class ReadmeTest {
     @Test
     void walkthroughPrintsWhatTheReadmeShows() throws Exception {
         String section = Files.readString(Commands.HOME.resolve("README.md"))
-                .split("## Mirror a change log")[1]
-                .split("\n## ")[0];
+                .split("## Mirror a change log", -1)[1]
+                .split("\n## ", -1)[0];
         int basePort = FreePorts.findBasePort();
         String script = String.join("\n", findBlocks(section, "sh"))
                 .replace("/tmp/mirror", directory.toString())

@@ -22,7 +22,7 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         if (checksOnly) {
-            System.out.println(config);
+            System.out.print(config.formatSettings());
         } else {
             NodeLauncher.replaceProcess(NodeLauncher.buildCommand(configFile, config.memoryBytes(), false));
         }

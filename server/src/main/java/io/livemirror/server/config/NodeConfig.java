@@ -84,6 +84,40 @@ public record NodeConfig(
         return byteCount;
     }
 
+    /** Returns the effective values of the main keys, one per line and without secrets. */
+    public String formatSettings() {
+        return """
+                node_id = %d
+                data_directory = "%s"
+                object_store = "%s"
+                memory = "%dm"
+                query_threads = %d
+                zone = "%s"
+                listen_host = "%s"
+                advertised_host = "%s"
+                sql_port = %d
+                ingest_port = %d
+                http_port = %d
+                peer_port = %d
+                %s
+                """.formatted(
+                        node.id(),
+                        dataDirectory,
+                        s3 == null ? objectDirectory : s3,
+                        memoryBytes >> 20,
+                        queryThreadCount,
+                        node.zone(),
+                        listenHost,
+                        node.host(),
+                        node.sqlPort(),
+                        node.ingestPort(),
+                        node.httpPort(),
+                        node.peerPort(),
+                        securityDirectory == null
+                                ? "# No security_directory: connections are not encrypted."
+                                : "security_directory = \"" + securityDirectory + '"');
+    }
+
     public InetSocketAddress createListenAddress(int port) {
         return new InetSocketAddress(listenHost, port);
     }

@@ -1,6 +1,7 @@
 package io.livemirror.server.node;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.server.cli.ErrorMessages;
 import io.livemirror.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ public final class NodeMain {
                     STARTED_MESSAGE,
                     config.node().sqlPort());
         } catch (IOException | LivemirrorException e) {
-            LOGGER.error("The node cannot start: {}", e instanceof LivemirrorException ? e.getMessage() : e.toString());
+            LOGGER.error("The node cannot start: {}", ErrorMessages.describe(e));
             Runtime.getRuntime().halt(1);
         }
         Thread.currentThread().join();
