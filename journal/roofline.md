@@ -37,6 +37,7 @@ rows/s.
 | One replay thread per source instead of a work-stealing pool | Replay 7.3 to 7.0 cores; lag within noise | [replicated-log.md](replicated-log.md) |
 | Storage, cache and scheduler changes from 3721018 to 96c6d77, measured together | Replay 7.7 to 6.2 cores, queries 4.9 to 2.3, probe p99 65 to 25 ms | |
 | 8 query threads per node at nice 19, instead of 24 at nice 10 | p99 lag 45 to 34 ms, queries 2.3 to 1.5 cores; one 20 s run each, the first on a noisier host | [query-scheduler.md](query-scheduler.md) |
+| 12 query threads per node at nice 10, the default of a local cluster on 24 cores | p99 lag 28 ms. Nice 19 gave 65 ms in the paired run, but the host withheld 227 CPU seconds from it against 7, so that run says nothing; nice 10 stays because 19 starves queries on a saturated machine. | |
 | `-XX:ActiveProcessorCount=8` instead | p99 lag 44 ms: no gain, not kept | |
 
 With `--memory 4g` at 4.5 M/s the heap is too small: collection takes 3.5 cores, and the cluster applies backpressure,

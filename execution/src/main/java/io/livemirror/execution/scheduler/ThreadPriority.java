@@ -12,9 +12,9 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPriority {
     /**
      * Against a thread of normal priority on the same core, 10 gets about a tenth of the time. 19 lets replay wake sooner
-     * but starves queries on a saturated machine; use it where cores are to spare (journal/query-scheduler.md).
+     * but starves queries on a saturated machine (journal/query-scheduler.md).
      */
-    private static final int NICE_VALUE = Integer.getInteger("livemirror.queryNice", 10);
+    private static final int NICE_VALUE = 10;
 
     private static final int PRIO_PROCESS = 0;
     private static final int CALLING_THREAD = 0;
