@@ -1,8 +1,13 @@
+/** The application_name of the console's own polling, which the list of running queries omits. */
+export const STATUS_APPLICATION_NAME = "console status";
+const STATUS_TIMEOUT_MILLIS = 5000;
+
 /** Runs a script, and returns the response with one result per statement. Throws the first statement's error. */
-export async function runSql(sql, applicationName = "console status") {
-  const response = await fetch(new URL("api/query", location.origin), {
-    method: "POST",
-    body: JSON.stringify({ sql, application_name: applicationName }),
+export async function runSql(sql, applicationName, signal) {
+  // location.origin omits the credentials of a URL, which fetch refuses.
+  const request = { method: "POST", body: JSON.stringify({ sql, application_name: applicationName }), signal };
+  const response = await fetch(new URL("api/query", location.origin), request).catch((error) => {
+    throw new Error(`This node does not answer (${error.message}). Open the console of another node.`);
   });
   const body = await response.json();
   if (!response.ok) {
@@ -11,7 +16,8 @@ export async function runSql(sql, applicationName = "console status") {
   return body;
 }
 
-/** Returns a result's rows as objects keyed by column name. */
-export function convertRows(result) {
+/** Returns the rows of one statement as objects keyed by column name. The timeout exposes a paused node. */
+export async function queryStatus(sql) {
+  const [result] = (await runSql(sql, STATUS_APPLICATION_NAME, AbortSignal.timeout(STATUS_TIMEOUT_MILLIS))).results;
   return result.rows.map((row) => Object.fromEntries(result.column_names.map((name, index) => [name, row[index]])));
 }

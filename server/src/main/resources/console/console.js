@@ -1,22 +1,13 @@
-import { convertRows, runSql } from "./api.js";
+import { queryStatus } from "./api.js";
 import { initializeEditor } from "./editor.js";
+import { TABLE_PAGES, refreshTablePage } from "./pages.js";
 import { showSources } from "./sources.js";
-import { createElement, createResultTable } from "./table.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
-const PAGE_QUERIES = {
-  nodes: "SELECT * FROM system.nodes ORDER BY 1",
-  tables: `SELECT table_name, count(*) AS source_count, sum(live_row_count) AS live_row_count,
-             sum(dead_row_count) AS dead_row_count, sum(file_count) AS file_count, sum(file_bytes) AS file_bytes,
-             sum(rewrite_count) AS rewrite_count
-           FROM system.tables GROUP BY table_name ORDER BY table_name`,
-  queries: "SELECT * FROM system.queries WHERE application_name <> 'console status'",
-  pins: "SELECT * FROM system.pins",
-};
 
 function getPageName() {
   const name = location.hash.slice(1);
-  return name === "sql" || Object.hasOwn(PAGE_QUERIES, name) ? name : "sources";
+  return name === "sql" || Object.hasOwn(TABLE_PAGES, name) ? name : "sources";
 }
 
 function showPage() {
@@ -26,40 +17,31 @@ function showPage() {
   refreshPage().catch(showError);
 }
 
-function showSummary({ text, isHealthy }) {
+function showSummary(text, isHealthy) {
   Object.assign(document.getElementById("summary"), { textContent: text, className: isHealthy ? "" : "unhealthy" });
 }
 
 function showError(error) {
-  showSummary({ text: `A request to this node failed: ${error.message}`, isHealthy: false });
-}
-
-function createCancelColumn(result) {
-  const processIdIndex = result.column_names.indexOf("process_id");
-  const createButton = (row) => {
-    const button = createElement("button", "Cancel");
-    button.addEventListener("click", () => runSql(`SELECT pg_cancel_backend(${Number(row[processIdIndex])})`).then(refreshPage).catch(showError));
-    return button;
-  };
-  return { title: "", getValue: createButton };
+  showSummary(error.message, false);
 }
 
 async function refreshPage() {
-  const pageName = getPageName();
-  if (Object.hasOwn(PAGE_QUERIES, pageName)) {
-    const [result] = (await runSql(PAGE_QUERIES[pageName])).results;
-    const table = createResultTable(result, pageName === "queries" ? [createCancelColumn(result)] : []);
-    document.querySelector(`[data-page=${pageName}]`).replaceChildren(table);
+  if (Object.hasOwn(TABLE_PAGES, getPageName())) {
+    await refreshTablePage(getPageName());
   }
 }
 
+async function refreshSummary() {
+  const [{ text, isHealthy }, downNodes] = await Promise.all([
+    queryStatus("SELECT * FROM system.sources ORDER BY name").then(showSources),
+    queryStatus("SELECT node_id FROM system.nodes WHERE state = 'down' ORDER BY node_id"),
+  ]);
+  const sentences = [text, ...downNodes.map((node) => `Node ${node.node_id} is down.`)];
+  showSummary(sentences.join(" "), isHealthy && downNodes.length === 0);
+}
+
 async function refreshPeriodically() {
-  try {
-    showSummary(showSources(convertRows((await runSql("SELECT * FROM system.sources")).results[0])));
-    await refreshPage();
-  } catch (error) {
-    showError(error);
-  }
+  await Promise.all([refreshSummary(), refreshPage()]).catch(showError);
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MILLIS);
 }
 

@@ -1,3 +1,4 @@
+import { formatCount, formatDuration } from "./format.js";
 import { Plot } from "./plot.js";
 import { createTable } from "./table.js";
 
@@ -8,12 +9,12 @@ let previous = { timeMillis: 0, changeCounts: new Map() };
 
 const COLUMNS = [
   { title: "Source", getValue: (source) => source.name },
-  { title: "Lag", isNumeric: true, getValue: (source) => formatLag(source.lag_ms) },
-  { title: "Status", getValue: (source) => source.problem ?? source.state },
-  { title: "Changes/s", isNumeric: true, getValue: (source) => formatCount(source.rate) },
-  { title: "Saved sequence", isNumeric: true, getValue: (source) => formatCount(source.saved_sequence) },
-  { title: "Leader", isNumeric: true, getValue: (source) => source.leader_node_id ?? "" },
-  { title: "Anomalies", isNumeric: true, getValue: (source) => formatCount(source.anomaly_count) },
+  { title: "Lag", className: "number", getValue: (source) => formatDuration(source.lag_ms) },
+  { title: "Status", className: "wrapped", getValue: (source) => source.problem ?? source.state },
+  { title: "Changes/s", className: "number", getValue: (source) => formatCount(source.rate) },
+  { title: "Saved sequence", className: "number", getValue: (source) => formatCount(source.saved_sequence) },
+  { title: "Leader", className: "number", getValue: (source) => source.leader_node_id ?? "" },
+  { title: "Anomalies", className: "number", getValue: (source) => formatCount(source.anomaly_count) },
 ];
 
 /** Shows the rows of system.sources, problems and the slowest first, and returns the cluster's summary. */
@@ -28,21 +29,21 @@ export function showSources(rows) {
     ratePlot.addSample(rate);
   }
   previous = { timeMillis, changeCounts: new Map(rows.map((row) => [row.name, row.change_count])) };
-  document.getElementById("lag-value").textContent = formatLag(lagMillis);
+  document.getElementById("lag-value").textContent = formatDuration(lagMillis);
   document.getElementById("rate-value").textContent = formatCount(rate);
-  document.getElementById("sources-table").replaceChildren(createTable(COLUMNS, sources, (source) => (source.problem ? "unhealthy" : "")));
+  document.getElementById("sources-table").replaceChildren(createTable(COLUMNS, sources, (source) => source.problem));
   return summarizeSources(sources);
 }
 
 function summarizeSources(sources) {
   const unhealthy = sources.filter((source) => source.problem);
   if (unhealthy.length === 0) {
-    const text = sources.length === 0 ? "No sources yet. Create one with CREATE SOURCE." : `No source is more than ${LAG_TARGET_MILLIS} ms behind.`;
+    const text = sources.length === 0 ? "No sources yet. Create one with CREATE SOURCE." : `Every active source is within ${LAG_TARGET_MILLIS} ms.`;
     return { text, isHealthy: true };
   }
   const { name, lag_ms: lagMillis, problem } = unhealthy[0];
-  const lag = lagMillis === null ? "" : ` is ${formatLag(lagMillis)} behind`;
-  const others = unhealthy.length > 1 ? ` ${unhealthy.length - 1} more of ${sources.length} sources need attention.` : "";
+  const lag = lagMillis === null ? "" : ` is ${formatDuration(lagMillis)} behind`;
+  const others = unhealthy.length > 1 ? ` Sources with problems: ${unhealthy.length} of ${sources.length}.` : "";
   return { text: `${name}${lag}: ${problem}.${others}`, isHealthy: false };
 }
 
@@ -65,13 +66,4 @@ function findProblem(source) {
 function computeRate(source, timeMillis) {
   const changeCount = source.change_count - (previous.changeCounts.get(source.name) ?? source.change_count);
   return (Math.max(0, changeCount) * 1000) / (timeMillis - previous.timeMillis);
-}
-
-function formatLag(millis) {
-  if (millis === null) return "";
-  return millis < 1000 ? `${Number(millis).toFixed(1)} ms` : `${(millis / 1000).toLocaleString("en", { maximumFractionDigits: 1 })} s`;
-}
-
-function formatCount(count) {
-  return Math.round(count).toLocaleString("en");
 }

@@ -6,16 +6,16 @@ export function createElement(tagName, text = "", className = "") {
   return Object.assign(document.createElement(tagName), { textContent: text, className });
 }
 
-/** Creates a table. Each column has a title, isNumeric, and getValue(row), which returns a text, an element or null. */
-export function createTable(columns, rows, getRowClass = () => "") {
+/** Creates a table. Each column has a title, an optional className, and getValue(row), which returns a text, an element or null. */
+export function createTable(columns, rows, isUnhealthy = () => false) {
   const table = createElement("table");
-  table.createTHead().insertRow().append(...columns.map((column) => createElement("th", column.title, column.isNumeric ? "number" : "")));
+  table.createTHead().insertRow().append(...columns.map((column) => createElement("th", column.title, column.className)));
   const body = table.createTBody();
   for (const row of rows) {
-    const tableRow = Object.assign(body.insertRow(), { className: getRowClass(row) });
+    const tableRow = Object.assign(body.insertRow(), { className: isUnhealthy(row) ? "unhealthy" : "" });
     for (const column of columns) {
       const value = column.getValue(row);
-      const cell = Object.assign(tableRow.insertCell(), { className: column.isNumeric ? "number" : "" });
+      const cell = Object.assign(tableRow.insertCell(), { className: column.className ?? "" });
       cell.append(value ?? createElement("span", "null", "null"));
     }
   }
@@ -27,11 +27,11 @@ export function createTable(columns, rows, getRowClass = () => "") {
   return container;
 }
 
-export function createResultTable(result, extraColumns = []) {
+export function createResultTable(result) {
   const columns = result.column_names.map((title, index) => ({
     title,
-    isNumeric: NUMERIC_TYPE.test(result.column_type_names[index]),
+    className: NUMERIC_TYPE.test(result.column_type_names[index]) ? "number" : "",
     getValue: (row) => row[index],
   }));
-  return createTable([...columns, ...extraColumns], result.rows);
+  return createTable(columns, result.rows);
 }

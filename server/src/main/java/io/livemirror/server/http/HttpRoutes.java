@@ -42,6 +42,8 @@ public record HttpRoutes(
             "/api.js", JAVASCRIPT,
             "/console.js", JAVASCRIPT,
             "/editor.js", JAVASCRIPT,
+            "/format.js", JAVASCRIPT,
+            "/pages.js", JAVASCRIPT,
             "/plot.js", JAVASCRIPT,
             "/sources.js", JAVASCRIPT,
             "/table.js", JAVASCRIPT);

@@ -1,0 +1,136 @@
+package io.livemirror.distribution;
+
+import static io.livemirror.distribution.fixture.ChangeLog.formatHeartbeat;
+import static io.livemirror.distribution.fixture.ChangeLog.formatTransaction;
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.core.time.Clock;
+import io.livemirror.distribution.fixture.TestBrowser;
+import io.livemirror.distribution.fixture.TestCluster;
+import java.io.IOException;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+
+/** Uses the web console in headless Chromium. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init") // startCluster sets the fields.
+class ConsoleTest {
+    private static final String MARKUP = "<img src=x onerror=alert(1)><b>&amp;";
+    /** 2020-01-02 03:04:05.678901 UTC. */
+    private static final long OLD_TIMESTAMP_MICROS = 1_577_934_245_678_901L;
+
+    private TestBrowser browser;
+    private TestCluster cluster;
+
+    @BeforeAll
+    void startCluster() throws Exception {
+        browser = new TestBrowser();
+        cluster = new TestCluster();
+        cluster.execute("""
+                CREATE TABLE "%1$s" (id bigint PRIMARY KEY, "%1$s" text);
+                CREATE SOURCE current; CREATE SOURCE late""".formatted(MARKUP));
+        String insert = "{'op':'insert','table':'%1$s','row':{'id':1,'%1$s':'%1$s'}}".formatted(MARKUP);
+        cluster.ingest("late", formatTransaction(1, OLD_TIMESTAMP_MICROS, insert)).requireSuccess();
+        cluster.ingest("current", formatHeartbeat(Clock.SYSTEM.getWallMicros())).requireSuccess();
+    }
+
+    @AfterAll
+    void stopCluster() throws IOException {
+        // Both are null if no browser is installed.
+        try (TestBrowser _ = browser;
+                TestCluster _ = cluster) {}
+    }
+
+    @Test
+    void firstScreenNamesSlowestSourceAndReason() throws IOException {
+        openPage(1, "");
+        waitUntil(() -> assertThat(browser.getText("#summary")).matches("late is .* days behind: no sender is connected.*"));
+        assertThat(browser.listTexts("#sources-table td:first-child")).containsExactly("late", "current");
+    }
+
+    @Test
+    void markupInNamesValuesAndErrorsStaysText() throws IOException {
+        openPage(1, "#tables");
+        waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td")).contains(MARKUP));
+        assertNoInjectedElement();
+
+        openPage(1, "#sql");
+        runInEditor("SELECT * FROM \"%s\"".formatted(MARKUP));
+        waitUntil(() -> assertThat(browser.listTexts("#results td")).containsExactly("1", MARKUP));
+        assertThat(browser.listTexts("#results th")).containsExactly("id", MARKUP);
+        assertNoInjectedElement();
+
+        runInEditor("SELECT '%s'::integer".formatted(MARKUP));
+        waitUntil(() -> assertThat(browser.getText("#results .error")).contains(MARKUP, "22P02"));
+        assertNoInjectedElement();
+    }
+
+    @Test
+    void resultShowsSnapshotAgeAndRowLimit() throws IOException {
+        openPage(2, "#sql");
+        runInEditor("SELECT count(*) FROM \"%s\"; SELECT * FROM generate_series(1, 5000)".formatted(MARKUP));
+        waitUntil(() -> assertThat(browser.listTexts("#results .note")).hasSize(2));
+        assertThat(browser.listTexts("#results .note").getFirst())
+                .contains("snapshot 2020-01-02 03:04:05.678901 UTC", " days old");
+        assertThat(browser.listTexts("#results .note").getLast()).contains("First 1,000 rows").doesNotContain("snapshot");
+    }
+
+    @Test
+    void editorCancelsItsQuery() throws IOException {
+        openPage(1, "#sql");
+        runInEditor("SELECT pg_sleep(3600)");
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT query FROM system.queries")).contains("SELECT pg_sleep(3600)"));
+        browser.findElement("#cancel").click();
+        waitUntil(() -> assertThat(browser.getText("#results .error")).contains("57014"));
+    }
+
+    @Test
+    void queriesPageCancelsQueryOnAnotherNode() throws IOException {
+        String query = "SELECT pg_sleep(3600) -- " + MARKUP;
+        FutureTask<Object> execution = new FutureTask<>(() -> cluster.queryRows(query));
+        Thread.ofVirtual().start(execution);
+        openPage(2, "#queries");
+        waitUntil(() -> assertThat(browser.listTexts("[data-page=queries] td")).contains(query));
+        assertNoInjectedElement();
+        // A refresh can replace the button between the lookup and the click.
+        waitUntil(() -> browser.findElement("[data-page=queries] button").click());
+        assertThatThrownBy(execution::get).hasMessageContaining("user request");
+    }
+
+    @Test
+    void stoppedNodeIsReported() throws IOException {
+        openPage(3, "#nodes");
+        waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] td:nth-child(2)")).containsExactly("up", "up", "up"));
+        cluster.getProcesses().stopNode(3);
+        try {
+            waitUntil(() -> assertThat(browser.getText("#summary")).contains("This node does not answer"));
+            openPage(1, "#nodes");
+            waitUntil(() -> assertThat(browser.getText("#summary")).contains("Node 3 is down"));
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] .unhealthy td:first-child")).containsExactly("3"));
+        } finally {
+            cluster.startStoppedNodes();
+        }
+    }
+
+    private void openPage(int nodeId, String fragment) throws IOException {
+        browser.openPage("about:blank");
+        browser.openPage("http://127.0.0.1:%d/%s".formatted(cluster.getNode(nodeId).httpPort(), fragment));
+    }
+
+    private void runInEditor(String sql) {
+        WebElement editor = browser.findElement("#sql-text");
+        editor.clear();
+        editor.sendKeys(sql, Keys.chord(Keys.CONTROL, Keys.ENTER));
+    }
+
+    private void assertNoInjectedElement() {
+        assertThat(browser.listTexts("img, b")).isEmpty();
+    }
+}
