@@ -93,7 +93,7 @@ class ConsoleTest {
 
     @Test
     void queriesPageCancelsQueryOnAnotherNode() throws IOException {
-        String query = "SELECT pg_sleep(3600) -- " + MARKUP;
+        String query = "SELECT pg_sleep(3600) AS \"%s\"".formatted(MARKUP);
         FutureTask<Object> execution = new FutureTask<>(() -> cluster.queryRows(query));
         Thread.ofVirtual().start(execution);
         openPage(2, "#queries");

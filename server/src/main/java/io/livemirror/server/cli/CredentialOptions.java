@@ -23,11 +23,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLState;
 import picocli.CommandLine.Option;
 
 /** The options with which a command authenticates to a cluster. A password is never an argument, which others can see. */
 public final class CredentialOptions {
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(15);
 
     @Option(
             names = "--user",
@@ -84,7 +86,19 @@ public final class CredentialOptions {
             properties.setProperty("sslmode", "verify-full");
             properties.setProperty("sslrootcert", caCertificate.toString());
         }
-        return DriverManager.getConnection(
-                "jdbc:postgresql://%s:%d/%s".formatted(host, port, Catalog.DEFAULT_NAME), properties);
+        properties.setProperty("loginTimeout", Long.toString(LOGIN_TIMEOUT.toSeconds()));
+        try {
+            return DriverManager.getConnection(
+                    "jdbc:postgresql://%s:%d/%s".formatted(host, port, Catalog.DEFAULT_NAME), properties);
+        } catch (SQLException e) {
+            if (!PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(e.getSQLState())) {
+                throw e;
+            }
+            throw new SQLException(
+                    "cannot connect to %s:%d, which must be the SQL port of a running node: %s"
+                            .formatted(host, port, Objects.requireNonNullElse(e.getCause(), e).getMessage() instanceof String cause ? cause : "the connection was closed"),
+                    e.getSQLState(),
+                    e);
+        }
     }
 }

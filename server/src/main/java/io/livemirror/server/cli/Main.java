@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
             SecurityCommand.class,
             AdminCommand.class,
             ExportCommand.class,
-            AutoComplete.GenerateCompletion.class
+            AutoComplete.GenerateCompletion.class,
+            CommandLine.HelpCommand.class
         })
 public final class Main {
     private static final int USAGE_EXIT_CODE = 2;
@@ -46,7 +47,7 @@ public final class Main {
                         .printf(
                                 "Run `%s --help` for its options.%n",
                                 command.getCommandSpec().qualifiedName());
-            } else {
+            } else if (!CommandLine.UnmatchedArgumentException.printSuggestions(error, command.getErr())) {
                 command.usage(command.getErr());
             }
             return USAGE_EXIT_CODE;

@@ -18,6 +18,7 @@ import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.postgresql.core.Parser;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -27,6 +28,7 @@ final class SqlCommand implements Callable<Integer> {
     @Option(
             names = {"-c", "--command"},
             paramLabel = "SQL",
+            showDefaultValue = Visibility.NEVER,
             description = "Statements to run; may be repeated.")
     private List<String> commands = new ArrayList<>();
 

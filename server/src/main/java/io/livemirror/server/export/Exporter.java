@@ -41,6 +41,11 @@ public final class Exporter {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "the name of %s ends with neither .parquet nor .csv".formatted(file));
         }
+        Path directory = file.toAbsolutePath().resolveSibling("");
+        if (!Files.isDirectory(directory)) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE, "directory %s does not exist".formatted(directory));
+        }
         this.connection = connection;
         this.file = file;
         this.escapesFormulas = escapesFormulas;

@@ -1,9 +1,13 @@
 package io.livemirror.server.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.management.OperatingSystemMXBean;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.server.config.MemoryLayout;
+import io.livemirror.server.config.NodeConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -58,6 +62,12 @@ public final class LocalCluster {
             throw createRefusal(
                     "is running on base port %d; stop it before changing --base-port".formatted(previous.basePort()));
         }
+        if (Files.isRegularFile(directory)) {
+            throw new IOException(directory + " is a file, not a directory");
+        }
+        checkMemory(
+                options,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
         Files.createDirectories(directory);
         Path temporaryFile = directory.resolve("cluster.json.tmp");
         Files.write(
@@ -102,6 +112,18 @@ public final class LocalCluster {
 
     public void killNode(int nodeId) throws IOException {
         stopNodes(List.of(getNode(nodeId)), true);
+    }
+
+    /** A node commits its whole heap when it starts, so heaps that exceed the machine's memory would exhaust it. */
+    static void checkMemory(LocalClusterOptions options, long machineBytes) {
+        long heapBytes = options.nodeCount()
+                * MemoryLayout.divide(NodeConfig.parseMemory(options.memory())).heapBytes();
+        if (heapBytes > machineBytes) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "%d nodes with --memory %s need %dm to start, and this machine has %dm; lower --memory"
+                            .formatted(options.nodeCount(), options.memory(), heapBytes >> 20, machineBytes >> 20));
+        }
     }
 
     private static void startNodes(List<LocalNode> nodes) throws IOException {

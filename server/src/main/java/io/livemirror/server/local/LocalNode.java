@@ -99,7 +99,7 @@ final class LocalNode {
                         .toList();
                 throw new LivemirrorException(
                         SqlState.SYSTEM_ERROR,
-                        "node %d did not start; the end of %s is:\n%s"
+                        "node %d did not start (see --base-port and --memory); the end of %s is:\n%s"
                                 .formatted(
                                         id,
                                         logFile,

@@ -34,19 +34,21 @@ import picocli.CommandLine.Option;
         description = "Starts 3 nodes and a generator sized to this machine, and shows the lag and a live query.")
 public final class DemoCommand implements Subcommand, Callable<Integer> {
     private static final int PREFERRED_BASE_PORT = 5440;
-    private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 4;
     private static final int MAX_WARM_UP_SECONDS = 8;
-    private static final long MIN_ROW_COUNT = 500_000;
+    /** Below this, the four JVMs' compilers take a large share of the cores during the first minute. */
+    private static final int MIN_LARGE_MACHINE_CORE_COUNT = 8;
+
     private static final QueryMix QUERY_MIX = new QueryMix(3, 0, 0, 0, true);
 
     @Option(
             names = "--duration",
+            paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "30s",
             description = "How long to run after a short warm-up.")
     Duration duration = Duration.ZERO;
 
-    @Option(names = "--rate", description = "Changes per second. The default depends on the machine.")
+    @Option(names = "--rate", paramLabel = "N", description = "Changes per second. The default depends on the machine.")
     @Nullable
     Long rate;
 
@@ -58,13 +60,14 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
         if (clusterOptions.basePort == null && FreePorts.isRangeFree(PREFERRED_BASE_PORT)) {
             clusterOptions.basePort = PREFERRED_BASE_PORT;
         }
-        LocalClusterOptions options = clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES);
         int coreCount = Runtime.getRuntime().availableProcessors();
-        long machineRate = Math.min(1_000_000, coreCount < 8 ? 5_000L * coreCount : 20_000L * coreCount);
+        boolean isSmallMachine = coreCount < MIN_LARGE_MACHINE_CORE_COUNT;
+        LocalClusterOptions options = clusterOptions.createOptions(isSmallMachine ? 1 : 4);
+        long machineRate = Math.min(1_000_000, (isSmallMachine ? 2_500L : 20_000L) * coreCount);
         Workload workload = new Workload(
                 1,
                 Math.clamp(3L * coreCount, 8, 48),
-                Math.max(MIN_ROW_COUNT, 10 * machineRate),
+                (isSmallMachine ? 20 : 10) * machineRate,
                 rate == null ? machineRate : rate,
                 ChangeMix.DEFAULT,
                 Timestamps.getCurrentMicros());
