@@ -1,0 +1,87 @@
+package io.livemirror.distribution;
+
+import static io.livemirror.distribution.fixture.ChangeLog.formatTransaction;
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the cluster directory of each release, which {@code compatibility/generate-cluster} wrote. Each has data files,
+ * index runs, a checkpoint and a last transaction that only the log holds. If a format change fails this test, keep a
+ * reader for the old format; do not regenerate the archive.
+ */
+class StoredFormatTest {
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0")
+    void releasedDirectoryKeepsItsRowsAndAcceptsChanges(String version) throws Exception {
+        try (TestCluster cluster = new TestCluster(extractArchive(version), 1, "512m")) {
+            waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM stuck")).containsExactly("7"));
+            assertThat(cluster.queryRows("SELECT * FROM parcel ORDER BY id")).isEqualTo(listExpectedParcels());
+            assertThat(cluster.queryRows("SELECT * FROM scan ORDER BY substr(code, 2)::integer"))
+                    .isEqualTo(IntStream.rangeClosed(1, 20_000)
+                            .filter(id -> id != 7)
+                            .mapToObj(id -> "P" + id + "|" + id % 4)
+                            .toList());
+            assertThat(cluster.queryRows(
+                            "SELECT id, a, b, c, d, e, f, g, h, i, j, k, l AT TIME ZONE 'UTC', m, n, o, p FROM typed ORDER BY id"))
+                    .containsExactly(
+                            "00000000-0000-4000-8000-000000000001|t|-2|3|1.5|2.25|12345678901234567890.123|Zürich|x  "
+                                    + "|2027-01-06|10:11:12.5|2027-01-06 10:11:12|2027-01-06 08:11:12"
+                                    + "|1 mon 2 days 03:00:00|\\x00ff|{\"b\":1}|{\"b\": [1, null]}",
+                            "00000000-0000-4000-8000-000000000002" + "|null".repeat(16));
+            assertThat(cluster.queryRows("SELECT name, state, saved_sequence FROM system.sources ORDER BY name"))
+                    .containsExactly("active|active|3", "finished|finished|1");
+            assertThat(cluster.queryRows("SELECT privilege, object_name FROM system.grants WHERE role_name = 'analyst'"))
+                    .containsExactly("SELECT|parcel");
+
+            assertChangesFindStoredKeys(cluster);
+        }
+    }
+
+    /** A changed key code or hash function would make these changes miss their rows in the index runs. */
+    private static void assertChangesFindStoredKeys(TestCluster cluster) throws Exception {
+        cluster.ingest(
+                        "active",
+                        formatTransaction(
+                                4,
+                                4_000_000,
+                                "{'op':'update','table':'parcel','key':{'id':11},'row':{'status':'stuck'}}",
+                                "{'op':'delete','table':'scan','key':{'code':'P11','step':3}}"))
+                .requireSuccess();
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM stuck ORDER BY id")).containsExactly("7", "11"));
+        assertThat(cluster.queryRows("SELECT count(*) FROM scan")).containsExactly("19998");
+        assertThat(cluster.queryRows("SELECT sum(anomaly_count) FROM system.sources")).containsExactly("0");
+    }
+
+    private static List<String> listExpectedParcels() {
+        return IntStream.rangeClosed(1, 40_000)
+                .filter(id -> id % 100 != 0)
+                .mapToObj(id -> String.join(
+                        "|",
+                        Integer.toString(id),
+                        id == 7 ? "stuck" : "s" + id % 3,
+                        "P" + id,
+                        id % 5 == 0 ? "null" : id % 100 + ".250",
+                        id == 7 ? "1" : "5"))
+                .toList();
+    }
+
+    private static Path extractArchive(String version) throws Exception {
+        Path archive = Path.of(Objects.requireNonNull(
+                        StoredFormatTest.class.getResource("compatibility/cluster-%s.tar.gz".formatted(version)))
+                .toURI());
+        Path directory = Files.createTempDirectory("livemirror-test");
+        Commands.run(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()), "")
+                .requireSuccess();
+        return directory;
+    }
+}
