@@ -32,7 +32,8 @@ class CommandErrorsTest {
     @Test
     void fileIsRefusedAsDataDirectory(@TempDir Path directory) throws IOException {
         Path file = Files.createFile(directory.resolve("file"));
-        assertThat(runLivemirror("cluster", "start", "--data-dir", file.toString()).requireFailure())
+        assertThat(runLivemirror("cluster", "start", "--data-dir", file.toString())
+                        .requireFailure())
                 .contains("is a file, not a directory");
     }
 }

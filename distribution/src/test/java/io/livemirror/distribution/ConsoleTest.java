@@ -37,7 +37,8 @@ class ConsoleTest {
                 CREATE TABLE "%1$s" (id bigint PRIMARY KEY, "%1$s" text);
                 CREATE SOURCE current; CREATE SOURCE late""".formatted(MARKUP));
         String insert = "{'op':'insert','table':'%1$s','row':{'id':1,'%1$s':'%1$s'}}".formatted(MARKUP);
-        cluster.ingest("late", formatTransaction(1, OLD_TIMESTAMP_MICROS, insert)).requireSuccess();
+        cluster.ingest("late", formatTransaction(1, OLD_TIMESTAMP_MICROS, insert))
+                .requireSuccess();
         cluster.ingest("current", formatHeartbeat(Clock.SYSTEM.getWallMicros())).requireSuccess();
     }
 
@@ -51,7 +52,8 @@ class ConsoleTest {
     @Test
     void firstScreenNamesSlowestSourceAndReason() throws IOException {
         openPage(1, "");
-        waitUntil(() -> assertThat(browser.getText("#summary")).matches("late is .* days behind: no sender is connected.*"));
+        waitUntil(() ->
+                assertThat(browser.getText("#summary")).matches("late is .* days behind: no sender is connected.*"));
         assertThat(browser.listTexts("#sources-table td:first-child")).containsExactly("late", "current");
     }
 
@@ -79,14 +81,17 @@ class ConsoleTest {
         waitUntil(() -> assertThat(browser.listTexts("#results .note")).hasSize(2));
         assertThat(browser.listTexts("#results .note").getFirst())
                 .contains("snapshot 2020-01-02 03:04:05.678901 UTC", " days old");
-        assertThat(browser.listTexts("#results .note").getLast()).contains("First 1,000 rows").doesNotContain("snapshot");
+        assertThat(browser.listTexts("#results .note").getLast())
+                .contains("First 1,000 rows")
+                .doesNotContain("snapshot");
     }
 
     @Test
     void editorCancelsItsQuery() throws IOException {
         openPage(1, "#sql");
         runInEditor("SELECT pg_sleep(3600)");
-        waitUntil(() -> assertThat(cluster.queryRows("SELECT query FROM system.queries")).contains("SELECT pg_sleep(3600)"));
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT query FROM system.queries"))
+                .contains("SELECT pg_sleep(3600)"));
         browser.findElement("#cancel").click();
         waitUntil(() -> assertThat(browser.getText("#results .error")).contains("57014"));
     }
@@ -107,13 +112,15 @@ class ConsoleTest {
     @Test
     void stoppedNodeIsReported() throws IOException {
         openPage(3, "#nodes");
-        waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] td:nth-child(2)")).containsExactly("up", "up", "up"));
+        waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] td:nth-child(2)"))
+                .containsExactly("up", "up", "up"));
         cluster.getProcesses().stopNode(3);
         try {
             waitUntil(() -> assertThat(browser.getText("#summary")).contains("This node does not answer"));
             openPage(1, "#nodes");
             waitUntil(() -> assertThat(browser.getText("#summary")).contains("Node 3 is down"));
-            waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] .unhealthy td:first-child")).containsExactly("3"));
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] .unhealthy td:first-child"))
+                    .containsExactly("3"));
         } finally {
             cluster.startStoppedNodes();
         }
@@ -121,7 +128,8 @@ class ConsoleTest {
 
     private void openPage(int nodeId, String fragment) throws IOException {
         browser.openPage("about:blank");
-        browser.openPage("http://127.0.0.1:%d/%s".formatted(cluster.getNode(nodeId).httpPort(), fragment));
+        browser.openPage(
+                "http://127.0.0.1:%d/%s".formatted(cluster.getNode(nodeId).httpPort(), fragment));
     }
 
     private void runInEditor(String sql) {

@@ -24,15 +24,17 @@ class StoredFormatTest {
     @ValueSource(strings = "0.1.0")
     void releasedDirectoryKeepsItsRowsAndAcceptsChanges(String version) throws Exception {
         try (TestCluster cluster = new TestCluster(extractArchive(version), 1, "512m")) {
-            waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM stuck")).containsExactly("7"));
+            waitUntil(
+                    () -> assertThat(cluster.queryRows("SELECT id FROM stuck")).containsExactly("7"));
             assertThat(cluster.queryRows("SELECT * FROM parcel ORDER BY id")).isEqualTo(listExpectedParcels());
             assertThat(cluster.queryRows("SELECT * FROM scan ORDER BY substr(code, 2)::integer"))
                     .isEqualTo(IntStream.rangeClosed(1, 20_000)
                             .filter(id -> id != 7)
                             .mapToObj(id -> "P" + id + "|" + id % 4)
                             .toList());
-            assertThat(cluster.queryRows(
-                            "SELECT id, a, b, c, d, e, f, g, h, i, j, k, l AT TIME ZONE 'UTC', m, n, o, p FROM typed ORDER BY id"))
+            assertThat(
+                            cluster.queryRows(
+                                    "SELECT id, a, b, c, d, e, f, g, h, i, j, k, l AT TIME ZONE 'UTC', m, n, o, p FROM typed ORDER BY id"))
                     .containsExactly(
                             "00000000-0000-4000-8000-000000000001|t|-2|3|1.5|2.25|12345678901234567890.123|Zürich|x  "
                                     + "|2027-01-06|10:11:12.5|2027-01-06 10:11:12|2027-01-06 08:11:12"
@@ -40,7 +42,8 @@ class StoredFormatTest {
                             "00000000-0000-4000-8000-000000000002" + "|null".repeat(16));
             assertThat(cluster.queryRows("SELECT name, state, saved_sequence FROM system.sources ORDER BY name"))
                     .containsExactly("active|active|3", "finished|finished|1");
-            assertThat(cluster.queryRows("SELECT privilege, object_name FROM system.grants WHERE role_name = 'analyst'"))
+            assertThat(cluster.queryRows(
+                            "SELECT privilege, object_name FROM system.grants WHERE role_name = 'analyst'"))
                     .containsExactly("SELECT|parcel");
 
             assertChangesFindStoredKeys(cluster);
@@ -57,9 +60,11 @@ class StoredFormatTest {
                                 "{'op':'update','table':'parcel','key':{'id':11},'row':{'status':'stuck'}}",
                                 "{'op':'delete','table':'scan','key':{'code':'P11','step':3}}"))
                 .requireSuccess();
-        waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM stuck ORDER BY id")).containsExactly("7", "11"));
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM stuck ORDER BY id"))
+                .containsExactly("7", "11"));
         assertThat(cluster.queryRows("SELECT count(*) FROM scan")).containsExactly("19998");
-        assertThat(cluster.queryRows("SELECT sum(anomaly_count) FROM system.sources")).containsExactly("0");
+        assertThat(cluster.queryRows("SELECT sum(anomaly_count) FROM system.sources"))
+                .containsExactly("0");
     }
 
     private static List<String> listExpectedParcels() {

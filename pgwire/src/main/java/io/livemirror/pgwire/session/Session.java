@@ -37,6 +37,7 @@ public final class Session implements AutoCloseable {
         this.state = state;
         this.transaction = state.transaction;
         this.executor = new StatementExecutor(state);
+        state.activity.setIdleState(false, state.settings.getValue(Settings.APPLICATION_NAME));
     }
 
     public SessionActivity getActivity() {

@@ -22,7 +22,13 @@ final class AdminCommand {
     @Command(
             name = "drain",
             description = "Moves all replicas off a node, and returns when it can be stopped for good.")
-    void drainNode(@Mixin Target target, @Parameters(paramLabel = "NODE_ID", description = "The node's id in system.nodes.", showDefaultValue = Visibility.NEVER) int nodeId)
+    void drainNode(
+            @Mixin Target target,
+            @Parameters(
+                            paramLabel = "NODE_ID",
+                            description = "The node's id in system.nodes.",
+                            showDefaultValue = Visibility.NEVER)
+                    int nodeId)
             throws IOException, InterruptedException {
         String previousMessage = "";
         while (true) {
@@ -40,13 +46,22 @@ final class AdminCommand {
     }
 
     @Command(name = "undrain", description = "Lets a drained node hold replicas again.")
-    void undrainNode(@Mixin Target target, @Parameters(paramLabel = "NODE_ID", description = "The node's id in system.nodes.", showDefaultValue = Visibility.NEVER) int nodeId)
+    void undrainNode(
+            @Mixin Target target,
+            @Parameters(
+                            paramLabel = "NODE_ID",
+                            description = "The node's id in system.nodes.",
+                            showDefaultValue = Visibility.NEVER)
+                    int nodeId)
             throws IOException, InterruptedException {
         target.printAction("drain", Map.of("node_id", nodeId, "draining", false));
     }
 
     @Command(name = "serving-replicas", description = "Sets how many nodes replay each source and answer its queries.")
-    void setServingReplicaCount(@Mixin Target target, @Parameters(paramLabel = "COUNT", description = "From 1 to 5.", showDefaultValue = Visibility.NEVER) int count)
+    void setServingReplicaCount(
+            @Mixin Target target,
+            @Parameters(paramLabel = "COUNT", description = "From 1 to 5.", showDefaultValue = Visibility.NEVER)
+                    int count)
             throws IOException, InterruptedException {
         target.printAction("serving-replicas", Map.of("count", count));
     }
@@ -55,7 +70,9 @@ final class AdminCommand {
             name = "recover-source",
             description =
                     "Makes the node at --server lead a source that has lost its quorum for good. Saved transactions that only the lost nodes held are lost.")
-    void recoverSource(@Mixin Target target, @Parameters(paramLabel = "SOURCE", description = "The source's name.") String sourceName)
+    void recoverSource(
+            @Mixin Target target,
+            @Parameters(paramLabel = "SOURCE", description = "The source's name.") String sourceName)
             throws IOException, InterruptedException {
         target.printAction("recover-source", Map.of("source", sourceName));
     }

@@ -94,9 +94,10 @@ public final class CredentialOptions {
             if (!PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(e.getSQLState())) {
                 throw e;
             }
+            String cause = Objects.requireNonNullElse(e.getCause(), e).getMessage();
             throw new SQLException(
                     "cannot connect to %s:%d, which must be the SQL port of a running node: %s"
-                            .formatted(host, port, Objects.requireNonNullElse(e.getCause(), e).getMessage() instanceof String cause ? cause : "the connection was closed"),
+                            .formatted(host, port, Objects.requireNonNullElse(cause, "the connection was closed")),
                     e.getSQLState(),
                     e);
         }

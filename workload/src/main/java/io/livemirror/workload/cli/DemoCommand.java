@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Subcommand, Callable<Integer> {
     private static final int PREFERRED_BASE_PORT = 5440;
     private static final int MAX_WARM_UP_SECONDS = 8;
-    /** Below this, the four JVMs' compilers take a large share of the cores during the first minute. */
+    /** Below this, bin/livemirror also turns off the optimizing compiler; see journal/small-machines.md. */
     private static final int MIN_LARGE_MACHINE_CORE_COUNT = 8;
 
     private static final QueryMix QUERY_MIX = new QueryMix(3, 0, 0, 0, true);
@@ -55,8 +55,12 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
     @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
 
+    /** Set by an interrupt, which stops the nodes while the query still runs. That failure is not reported. */
+    private volatile boolean isExiting;
+
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> isExiting = true));
         if (clusterOptions.basePort == null && FreePorts.isRangeFree(PREFERRED_BASE_PORT)) {
             clusterOptions.basePort = PREFERRED_BASE_PORT;
         }
@@ -108,7 +112,10 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
                 dueMicros = Math.max(dueMicros + Timestamps.MICROS_PER_SECOND, Timestamps.getCurrentMicros());
                 Timestamps.sleepUntil(dueMicros);
                 meter.finishInterval();
-                output.println(meter.formatRateAndLag() + "  " + queryStuckParcels(session));
+                String line = meter.formatRateAndLag() + "  " + queryStuckParcels(session);
+                if (!isExiting) {
+                    output.println(line);
+                }
             }
         }
         output.println("Stopped the nodes.");
