@@ -39,6 +39,9 @@ final class SourceReplica {
     /** A follower with a larger backlog is recovering from a fault, and the source does not wait for it. */
     private static final long RECOVERING_BACKLOG_BYTES = 32 << 20;
 
+    /** A recovering follower is up to date, and so ready and fit to lead, once its backlog is this small. */
+    private static final long RECOVERED_BACKLOG_BYTES = 64 << 10;
+
     private final SourceNode node;
     private final RaftGroup group;
     private final CommittedLog committed;
@@ -114,7 +117,7 @@ final class SourceReplica {
             }
         }
         keepingUp = publishedStore != null
-                && (tail != null || backlogBytes < (keepingUp ? RECOVERING_BACKLOG_BYTES : BACKPRESSURE_BACKLOG_BYTES));
+                && (tail != null || backlogBytes < (keepingUp ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES));
         long fedIndex = session == null ? group.getCommitIndex() : session.getFedIndex();
         group.setApplicationState(keepingUp, keepingUp && backlogBytes > BACKPRESSURE_BACKLOG_BYTES, fedIndex);
         ingest.process(tail, savedIndex);

@@ -34,6 +34,9 @@ final class FollowerProgress {
     /** For how many heartbeat intervals the follower has been confirmed and nearly up to date. */
     int currentTickCount;
 
+    /** For how many of those it has also been serving. */
+    int servingTickCount;
+
     FollowerProgress(int nodeId, EntryReader reader, long lastIndex, long nowNanos) {
         this.nodeId = nodeId;
         this.reader = reader;

@@ -141,6 +141,9 @@ final class Leadership {
                     && follower.hasFlag(MemberFlags.CONFIRMED)
                     && follower.matchIndex >= previousTickCommitIndex;
             follower.currentTickCount = current ? Math.min(follower.currentTickCount + 1, Short.MAX_VALUE) : 0;
+            follower.servingTickCount = follower.hasFlag(MemberFlags.SERVING)
+                    ? Math.min(follower.servingTickCount + 1, follower.currentTickCount)
+                    : 0;
             reachableVoterCount += isVoter(follower) && silenceNanos < timeoutNanos * 5 / 4 ? 1 : 0;
         }
         previousTickCommitIndex = commitIndex;

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, on a leader, the next change of voters toward the target, and when to transfer leadership. */
 final class MembershipController {
-    /** A follower is current for this many heartbeat intervals before it takes over from a healthy leader. */
+    /** A follower is current for this many heartbeat intervals before it takes over from a leader that is leaving. */
     private static final int STABLE_TICK_COUNT = 10;
+
+    /** A preferred leader serves for this many before it takes over, so that a restarted JVM has compiled its code. */
+    private static final int PREFERENCE_TICK_COUNT = 50;
 
     /** Less than that for not serving, because only a serving leader writes the checkpoint that frees the log. */
     private static final int LOG_FULL_PENALTY = 50;
@@ -73,10 +76,12 @@ final class MembershipController {
         }
         int bestPenalty = computePenalty(node.getNodeId(), group.computeFlags());
         int requiredTickCount = bestPenalty >= AVOIDS_LEADERSHIP_PENALTY ? 1 : STABLE_TICK_COUNT;
+        int requiredServingTickCount = bestPenalty < LOG_FULL_PENALTY ? PREFERENCE_TICK_COUNT : 0;
         for (FollowerProgress follower : followers) {
             int penalty = computePenalty(follower.nodeId, follower.flags);
             if (penalty < Math.min(bestPenalty, AVOIDS_LEADERSHIP_PENALTY)
                     && follower.currentTickCount >= requiredTickCount
+                    && follower.servingTickCount >= requiredServingTickCount
                     && group.getLog().getVoterIds().contains(follower.nodeId)) {
                 bestPenalty = penalty;
                 successor = follower;

@@ -74,7 +74,7 @@ final class FaultInjector {
         if (scheduler.drawChance(0.3)) {
             backups.put(node.id, node.disk.copy());
         }
-        diskLossAllowed |= cluster.nodes.size() > 1 && cluster.isSettled();
+        diskLossAllowed |= cluster.nodes.size() > 1 && cluster.isRecovered();
         scheduler.drawElement(faults).accept(node);
     }
 

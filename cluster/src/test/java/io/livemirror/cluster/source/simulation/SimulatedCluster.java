@@ -181,18 +181,26 @@ final class SimulatedCluster implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Returns whether all nodes are ready, and each source has the voters and the leader that its placement names. */
-    boolean isSettled() {
+    /** Returns whether all nodes are ready, and each source has a leader and the voters that its placement names. */
+    boolean isRecovered() {
         return nodes.stream().allMatch(SimulatedNode::isReady)
                 && getCatalog().sources().values().stream().allMatch(source -> {
                     SimulatedNode leader = findLeader(source.id());
+                    List<Integer> memberIds = source.placement().logNodeIds();
                     return leader != null
-                            && source.placement().logNodeIds().stream()
+                            && memberIds.stream()
                                     .allMatch(nodeId -> getNode(nodeId).findGroup(source.id()) != null)
-                            && leader.id == source.placement().preferredLeaderId()
                             && Set.copyOf(leader.findGroup(source.id()).getLog().getVoterIds())
-                                    .equals(Set.copyOf(source.placement().logNodeIds()));
+                                    .equals(Set.copyOf(memberIds));
                 });
+    }
+
+    /** Returns whether the cluster has recovered and each source has its preferred leader. */
+    boolean isSettled() {
+        return isRecovered()
+                && getCatalog().sources().values().stream()
+                        .allMatch(source ->
+                                findLeader(source.id()).id == source.placement().preferredLeaderId());
     }
 
     void waitUntil(String description, BooleanSupplier condition) {
