@@ -30,6 +30,7 @@
     <module>connector-postgres</module>
     <module>server</module>
     <module>workload</module>
+    <module>connector-trino</module>
     <module>distribution</module>
   </modules>
 

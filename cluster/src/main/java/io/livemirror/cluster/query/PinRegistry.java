@@ -120,8 +120,7 @@ final class PinRegistry {
             for (FragmentAssignment.Source source : assignment.sources()) {
                 SnapshotPin pin = leasedPins.get(source.id());
                 if (pin == null) {
-                    pin = pinSource(source, assignment.timestampMicros());
-                    pinned.releaseActions.add(pin::close);
+                    pin = pinSource(source, assignment.timestampMicros(), pinned.releaseActions);
                 }
                 pinned.sources.add(new PinnedSource(source.id(), source.name(), pin));
             }
@@ -144,11 +143,21 @@ final class PinRegistry {
         return statuses;
     }
 
-    private SnapshotPin pinSource(FragmentAssignment.Source source, long timestampMicros) {
+    private SnapshotPin pinSource(
+            FragmentAssignment.Source source, long timestampMicros, List<Runnable> releaseActions) {
         SourceStore store = stores.findStore(source.id());
         SnapshotPin pin = store == null ? null : store.pinSnapshot(timestampMicros);
         if (pin != null) {
+            releaseActions.add(pin::close);
             return pin;
+        }
+        // A query with as_of_timestamp reads below the horizon through the lease of another session.
+        for (Lease lease : leases.values()) {
+            SnapshotPin leasedPin = lease.timestampMicros == timestampMicros ? lease.pins.get(source.id()) : null;
+            if (leasedPin != null && lease.tryRetain()) {
+                releaseActions.add(lease::release);
+                return leasedPin;
+            }
         }
         if (store == null || store.getHorizon() <= timestampMicros) {
             throw FragmentFailure.createUnavailable(

@@ -67,6 +67,11 @@ final class SnapshotChooser {
 
     /** Returns the newest timestamp that all {@code sources} have applied, once it satisfies {@code options}. */
     long chooseTimestamp(List<SourceDefinition> sources, SnapshotOptions options, QueryTask task) {
+        if (options.hasAsOfTimestamp()) {
+            // ReplicaChooser waits for replicas to apply it, and PinRegistry refuses it if its history is gone.
+            checkSettings(sources, options.asOfTimestampMicros(), options);
+            return options.asOfTimestampMicros();
+        }
         List<Integer> sourceIds = sources.stream().map(SourceDefinition::id).toList();
         long startNanos = clock.getMonotonicNanos();
         WatermarkView view = watermarks.getView();
@@ -90,8 +95,17 @@ final class SnapshotChooser {
 
     /** Fails if a transaction's existing snapshot does not satisfy {@code options}. */
     void checkSnapshot(QuerySnapshot snapshot, SnapshotOptions options) {
-        Obstacle obstacle =
-                findUnmetSetting(snapshot.getSources(), snapshot.getTimestampMicros(), options, watermarks.getView());
+        if (options.hasAsOfTimestamp() && options.asOfTimestampMicros() != snapshot.getTimestampMicros()) {
+            throw new LivemirrorException(
+                    SqlState.ACTIVE_SQL_TRANSACTION,
+                    "as_of_timestamp differs from the transaction's snapshot at "
+                            + QuerySnapshot.formatTimestamp(snapshot.getTimestampMicros()));
+        }
+        checkSettings(snapshot.getSources(), snapshot.getTimestampMicros(), options);
+    }
+
+    private void checkSettings(List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options) {
+        Obstacle obstacle = findUnmetSetting(sources, timestampMicros, options, watermarks.getView());
         if (obstacle != null) {
             throw new LivemirrorException(obstacle.state, obstacle.message);
         }

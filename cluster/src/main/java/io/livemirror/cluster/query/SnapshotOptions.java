@@ -9,17 +9,40 @@ import java.util.List;
  * @param minTimestampMicros {@code min_snapshot_timestamp}, or {@link #NO_MIN_TIMESTAMP}; the query waits for it until
  *     it is cancelled. The gateway itself keeps timestamps from decreasing for the same sources.
  * @param sourceNames {@code snapshot_sources}; empty for all
+ * @param asOfTimestampMicros {@code as_of_timestamp}, or {@link #NEWEST_TIMESTAMP}
  */
 public record SnapshotOptions(
         long maxStalenessMicros,
         long stalenessWaitMicros,
         long minTimestampMicros,
         List<String> sourceNames,
-        List<String> excludedSourceNames) {
+        List<String> excludedSourceNames,
+        long asOfTimestampMicros) {
+    public static final long NEWEST_TIMESTAMP = Long.MIN_VALUE;
     public static final long NO_STALENESS_LIMIT = -1;
     public static final long NO_MIN_TIMESTAMP = Long.MIN_VALUE;
     public static final SnapshotOptions DEFAULT =
             new SnapshotOptions(NO_STALENESS_LIMIT, 0, NO_MIN_TIMESTAMP, List.of(), List.of());
+
+    /** Creates options that read the newest snapshot. */
+    public SnapshotOptions(
+            long maxStalenessMicros,
+            long stalenessWaitMicros,
+            long minTimestampMicros,
+            List<String> sourceNames,
+            List<String> excludedSourceNames) {
+        this(
+                maxStalenessMicros,
+                stalenessWaitMicros,
+                minTimestampMicros,
+                sourceNames,
+                excludedSourceNames,
+                NEWEST_TIMESTAMP);
+    }
+
+    public boolean hasAsOfTimestamp() {
+        return asOfTimestampMicros != NEWEST_TIMESTAMP;
+    }
 
     public boolean hasStalenessLimit() {
         return maxStalenessMicros != NO_STALENESS_LIMIT;

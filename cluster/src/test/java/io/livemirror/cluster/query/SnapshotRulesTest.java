@@ -132,6 +132,21 @@ final class SnapshotRulesTest extends QueryTestBase {
     }
 
     @Test
+    void asOfTimestampReadsBelowTheHorizonOnlyWhileATransactionPinsIt() throws InterruptedException {
+        cluster.insertRows(1000, 10, 0);
+        SnapshotOptions asOf = new SnapshotOptions(NO_STALENESS_LIMIT, 0, NO_MIN_TIMESTAMP, List.of(), List.of(), 1000);
+        try (TransactionSnapshot transaction = cluster.services.get(1).createTransactionSnapshot()) {
+            assertIdRange(startQuery(ALL_ROWS, SnapshotOptions.DEFAULT, transaction), 30);
+            cluster.discardHistory(2000);
+            assertIdRange(startQuery(ALL_ROWS), 0);
+            assertIdRange(startQuery(ALL_ROWS, asOf, null), 30);
+        }
+        waitUntil(() -> cluster.services.values().stream()
+                .allMatch(service -> service.listPins().isEmpty()));
+        assertFails(startQuery(ALL_ROWS, asOf, null), SqlState.SERIALIZATION_FAILURE, "no longer available");
+    }
+
+    @Test
     void choosesNewSnapshotWhenEveryHorizonHasPassedTheFirst() {
         cluster.insertRows(1000, 10, 0);
         AtomicBoolean hasDiscarded = new AtomicBoolean();

@@ -1,6 +1,7 @@
 package io.livemirror.pgwire.session;
 
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchStream;
 import io.livemirror.pgwire.protocol.OutputBuffer;
 import io.livemirror.sql.relation.Relation.Column;
 import java.nio.charset.StandardCharsets;
@@ -9,7 +10,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes rows in COPY's text, CSV or binary format. Each row is one CopyData message, as clients expect. */
+/**
+ * Encodes rows in COPY's text, CSV or binary format, where each row is one CopyData message as clients expect, or as a
+ * {@link BatchStream}.
+ */
 final class CopyEncoder {
     private static final byte[] BINARY_HEADER =
             "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
@@ -32,8 +36,12 @@ final class CopyEncoder {
 
     void writeHeader() {
         List<Column> columns = format.columns();
-        receiver.onCopyStart(isBinary, columns.size());
-        if (isBinary) {
+        boolean isBatchStream = options.format() == CopyOptions.Format.BATCHES;
+        receiver.onCopyStart(isBinary || isBatchStream, columns.size());
+        if (isBatchStream) {
+            receiver.onCopyData(
+                    BatchStream.encodeHeader(columns.stream().map(Column::type).toList()));
+        } else if (isBinary) {
             // PostgreSQL sends the header with the first row, and psycopg's row parser relies on that.
             line.putBytes(BINARY_HEADER);
         } else if (options.hasHeader()) {
@@ -46,6 +54,10 @@ final class CopyEncoder {
 
     void writeRows(Batch batch) {
         int columnCount = format.columns().size();
+        if (options.format() == CopyOptions.Format.BATCHES) {
+            receiver.onCopyData(BatchStream.encodeBatch(batch.keepLeadingColumns(columnCount)));
+            return;
+        }
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             if (isBinary) {
                 line.putShort(columnCount);

@@ -26,7 +26,8 @@ record CopyOptions(
     enum Format {
         TEXT(Set.of("format", "encoding", "header", "delimiter", "null")),
         CSV(Set.of("format", "encoding", "header", "delimiter", "null", "quote", "escape", "force_quote")),
-        BINARY(Set.of("format", "encoding"));
+        BINARY(Set.of("format", "encoding")),
+        BATCHES(Set.of("format"));
 
         @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
         private final Set<String> optionNames;

@@ -215,11 +215,13 @@ final class QueryRunner {
                 ? settings.getValue(Settings.MAX_STALENESS)
                 : Settings.MAX_STALENESS.parseValue(stalenessHint, state.getTimeZone());
         long minTimestampMicros = settings.getValue(Settings.MIN_SNAPSHOT_TIMESTAMP);
+        long asOfTimestampMicros = settings.getValue(Settings.AS_OF_TIMESTAMP);
         return new SnapshotOptions(
                 maxStalenessMicros == Settings.OFF ? SnapshotOptions.NO_STALENESS_LIMIT : maxStalenessMicros,
                 settings.getValue(Settings.STALENESS_WAIT),
                 minTimestampMicros == Settings.OFF ? SnapshotOptions.NO_MIN_TIMESTAMP : minTimestampMicros,
                 settings.getValue(Settings.SNAPSHOT_SOURCES),
-                settings.getValue(Settings.EXCLUDED_SOURCES));
+                settings.getValue(Settings.EXCLUDED_SOURCES),
+                asOfTimestampMicros == Settings.OFF ? SnapshotOptions.NEWEST_TIMESTAMP : asOfTimestampMicros);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Every run-time setting. */
 public final class Settings {
-    /** The value of {@link #MAX_STALENESS} and {@link #MIN_SNAPSHOT_TIMESTAMP} when they are not set. */
+    /** The value of an optional duration or timestamp that is not set. */
     public static final long OFF = Long.MIN_VALUE;
 
     private static final SortedMap<String, Setting<?>> SETTINGS_BY_KEY = new TreeMap<>();
@@ -33,6 +33,11 @@ public final class Settings {
             SettingType.OPTIONAL_TIMESTAMP,
             "",
             "A query waits for a snapshot at or after it.");
+    public static final Setting<Long> AS_OF_TIMESTAMP = define(
+            "as_of_timestamp",
+            SettingType.OPTIONAL_TIMESTAMP,
+            "",
+            "Reads the snapshot that an open transaction pins at this timestamp.");
     public static final Setting<List<String>> SNAPSHOT_SOURCES =
             define("snapshot_sources", SettingType.NAME_LIST, "", "The sources to read; all if empty.");
     public static final Setting<List<String>> EXCLUDED_SOURCES =

@@ -84,6 +84,7 @@ final class SourceRows {
                 .setValue("anomaly_count", status.anomalyCount())
                 .setValue("error", error == null || role.administrator() ? error : SystemTables.HIDDEN_TEXT)
                 .setValue("source_id", source.id())
+                .setValue("staged", source.staged())
                 .setValue("kind", source.postgres() == null ? "pushed" : "postgres")
                 .setValue("log_node_ids", source.placement().logNodeIds())
                 .setValue("serving_node_ids", source.placement().servingNodeIds())

@@ -1,0 +1,48 @@
+package io.livemirror.connector.trino;
+
+import io.livemirror.core.type.DataType;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.type.Type;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * A column of a relation.
+ *
+ * @param expression the SQL that reads it, with a cast if Trino has no such type
+ * @param typeOid with {@code typeModifier}, the type of {@code expression}
+ */
+public record RelationColumn(String name, String expression, int typeOid, int typeModifier, boolean isHidden)
+        implements ColumnHandle {
+    static final RelationColumn SOURCE = new RelationColumn("_source", "_source", DataType.TEXT.getOid(), -1, true);
+    static final RelationColumn SNAPSHOT_TIMESTAMP =
+            new RelationColumn("_snapshot_timestamp", "snapshot_timestamp()", DataType.TIMESTAMPTZ.getOid(), -1, true);
+
+    static RelationColumn create(String name, int typeOid, int typeModifier) {
+        DataType type = DataType.findByOid(typeOid, typeModifier);
+        String trinoName = name.toLowerCase(Locale.ENGLISH);
+        return type == null || TypeMapping.findTrinoType(type) == null
+                ? new RelationColumn(
+                        trinoName, SqlText.quoteIdentifier(name) + "::text", DataType.TEXT.getOid(), -1, false)
+                : new RelationColumn(trinoName, SqlText.quoteIdentifier(name), typeOid, typeModifier, false);
+    }
+
+    Type toTrinoType() {
+        return Objects.requireNonNull(
+                TypeMapping.findTrinoType(Objects.requireNonNull(DataType.findByOid(typeOid, typeModifier))));
+    }
+
+    ColumnMetadata toMetadata() {
+        return ColumnMetadata.builder()
+                .setName(name)
+                .setType(toTrinoType())
+                .setHidden(isHidden)
+                .build();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

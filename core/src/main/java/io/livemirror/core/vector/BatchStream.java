@@ -1,0 +1,68 @@
+package io.livemirror.core.vector;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+
+/**
+ * The messages of {@code COPY ... TO STDOUT (FORMAT batches)}: a header with the version and the column types, then one
+ * {@link BatchCodec} batch per message, behind its CRC-32C. Raise the version when the codec or the representation of a
+ * type changes.
+ */
+public final class BatchStream {
+    private static final int VERSION = 1;
+
+    private BatchStream() {}
+
+    public static byte[] encodeHeader(List<DataType> types) {
+        byte[] message = new byte[Integer.BYTES * (1 + 2 * types.size())];
+        ByteBuffer buffer = wrapMessage(message).putInt(VERSION);
+        types.forEach(type -> buffer.putInt(type.getOid()).putInt(type.getTypeModifier()));
+        return message;
+    }
+
+    public static List<DataType> decodeHeader(byte[] message) {
+        ByteBuffer buffer = wrapMessage(message);
+        int version = buffer.getInt();
+        if (version != VERSION) {
+            throw LivemirrorException.createUnsupported(
+                    "version %d of the batches format (expected %d)".formatted(version, VERSION));
+        }
+        List<DataType> types = new ArrayList<>();
+        while (buffer.hasRemaining()) {
+            types.add(Objects.requireNonNull(DataType.findByOid(buffer.getInt(), buffer.getInt()), "type"));
+        }
+        return types;
+    }
+
+    public static byte[] encodeBatch(Batch batch) {
+        byte[] message = BatchCodec.encodeBatch(batch, Integer.BYTES);
+        wrapMessage(message).putInt(computeChecksum(message));
+        return message;
+    }
+
+    public static Batch decodeBatch(byte[] message) {
+        ByteBuffer buffer = wrapMessage(message);
+        if (buffer.getInt() != computeChecksum(message)) {
+            throw new LivemirrorException(
+                    SqlState.DATA_CORRUPTED, "a batch of %d bytes has a wrong checksum".formatted(message.length));
+        }
+        return BatchCodec.decodeBatch(buffer);
+    }
+
+    private static ByteBuffer wrapMessage(byte[] message) {
+        return ByteBuffer.wrap(message).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static int computeChecksum(byte[] message) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(message, Integer.BYTES, message.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+}
