@@ -57,7 +57,8 @@ class FileLoadTest {
     void csvAsASpreadsheetSavesItReplacesTheRows() throws Exception {
         load(writeFile("old.csv", "id\n99\n")).requireSuccess();
         Path first = writeFile("first.csv", "\uFEFF\"ID\",Note\r\n1,\"a,\"\"b\"\"\nü\"\r\n\r\n2,\"\"\r\n3,");
-        assertThat(load(first, writeFile("second.csv", "price,id\n1.5,4\n")).requireSuccess())
+        assertThat(load(first, writeFile("second.csv", "price,id,\n1.5,4,\n,,\n  \n"))
+                        .requireSuccess())
                 .isEqualTo("{\"row_count\":4,\"saved_sequence\":2}\n");
         waitForRows("TABLE item ORDER BY id", "1|a,\"b\"\nü|9.00", "2||9.00", "3|null|9.00", "4|null|1.50");
     }
@@ -67,12 +68,17 @@ class FileLoadTest {
         assertThat(load(writeFile("header.csv", "id,colour\n")).requireFailure())
                 .contains("header.csv", "no column \"colour\"");
         assertThat(load(writeFile("fields.csv", "id,note\n1\n")).requireFailure())
-                .contains("line 2", "1 fields");
+                .contains("line 2", "field count is 1");
         assertThat(load(writeFile("text.parquet", "id\n1\n")).requireFailure()).contains("not a valid Parquet file");
         assertThat(load(Files.writeString(
                                 directory.resolve("latin.csv"), "id,note\n1,ü\n", StandardCharsets.ISO_8859_1))
                         .requireFailure())
                 .contains("UTF-8");
+        assertThat(load(writeFile("semicolon.csv", "id;note\n")).requireFailure())
+                .contains("--delimiter");
+        cluster.execute("ALTER TABLE item ADD due date");
+        assertThat(load(writeFile("date.csv", "id,due\n1,06/01/2027\n")).requireFailure())
+                .contains("line 2", "YYYY-MM-DD");
         load(writeFile("good.csv", "id\n1\n")).requireSuccess();
         String manyRows =
                 IntStream.range(0, 30_000).mapToObj(id -> id + "\n").collect(Collectors.joining("", "id\n", "x\n"));

@@ -128,6 +128,7 @@ final class RowParser {
 
     private void setText(ChangeRow target, int columnIndex, String text) {
         try {
+            DateSpellings.requireUnambiguous(schema.columns().get(columnIndex).type(), text);
             target.setText(columnIndex, text);
         } catch (LivemirrorException e) {
             throw createValueError(e.getSqlState(), schema.columns().get(columnIndex), text, e.getMessage());

@@ -63,7 +63,7 @@ public final class SourceComparer {
             }
         }
         String sourceQuery =
-                "SELECT %s FROM (%s) published".formatted(String.join(", ", sourceItems), table.formatQuery("true"));
+                "SELECT %s FROM (%s) published".formatted(String.join(", ", sourceItems), table.formatQuery(source));
         String mirrorQuery = "SELECT %s FROM %s".formatted(String.join(", ", mirrorItems), table.formatName());
         BitSet differentBuckets = new BitSet();
         differentBuckets.set(0, BUCKET_COUNT);

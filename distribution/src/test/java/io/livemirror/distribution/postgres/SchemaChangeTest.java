@@ -3,6 +3,8 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,38 @@ class SchemaChangeTest extends MirrorTestBase {
         waitUntilEqual(shard, "TABLE item");
         shard.execute("CREATE TABLE added (id int PRIMARY KEY); INSERT INTO added VALUES (1)");
         waitUntilEqual(shard, "TABLE added");
+    }
+
+    @Test
+    void lockedTableDelaysNoOther() throws Exception {
+        shard.execute(
+                "CREATE TABLE other (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE TABLE other_0 PARTITION OF other FOR VALUES WITH (MODULUS 1, REMAINDER 0)");
+        waitUntilEqual(shard, "TABLE other");
+        try (Connection migration = shard.connect()) {
+            Sql.execute(migration, "BEGIN; LOCK other");
+            shard.execute("ALTER TABLE item ADD label text DEFAULT 'none'; " + TOUCH_ROW);
+            assertEqualNow(shard, "TABLE item");
+        }
+    }
+
+    @Test
+    void streamThatIsBehindTheCatalogKeepsItsOldColumns() throws Exception {
+        cluster.getProcesses().kill();
+        shard.execute(
+                "INSERT INTO item VALUES (-1, 'old', 1, 'ok', 'y'); UPDATE item SET amount = -2 WHERE id = 2",
+                "ALTER TABLE item DROP old, ADD label text DEFAULT 'none'; ALTER TABLE item RENAME amount TO total",
+                "INSERT INTO item VALUES (-2, 'new', 2, 'ok', 'set')");
+        cluster.startStoppedNodes();
+        assertEqualNow(shard, "TABLE item");
+        assertThat(countChanges(shard)).isLessThan(ROW_COUNT + 100);
+
+        cluster.getProcesses().kill();
+        shard.execute(
+                "ALTER TABLE item ADD unseen int",
+                "UPDATE item SET total = 7 WHERE id = 3",
+                "ALTER TABLE item DROP unseen");
+        cluster.startStoppedNodes();
+        assertEqualAfterLoad(shard, "TABLE item");
     }
 
     @Test

@@ -3,8 +3,13 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedColumn;
+import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Every value and every kind of change arrives exactly, by load and by stream. */
@@ -78,6 +83,37 @@ class ValueMirroringTest extends MirrorTestBase {
         shard.execute("UPDATE item SET id = 201 - id + 1; UPDATE event SET day = 2 WHERE id = 1");
         assertEqualNow(shard, query);
         assertThat(queryMirror(shard, "TABLE item")).containsExactly("2");
+    }
+
+    @Test
+    void publishedTablesAreThoseThatTheServerLists() throws Exception {
+        shard.execute("""
+                CREATE SCHEMA other; CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY);
+                CREATE TABLE parent (id int PRIMARY KEY, a int, doubled int GENERATED ALWAYS AS (id * 2) STORED);
+                CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent);
+                CREATE TABLE root (id int PRIMARY KEY, a int) PARTITION BY RANGE (id);
+                CREATE TABLE other.middle PARTITION OF root FOR VALUES FROM (0) TO (10) PARTITION BY RANGE (id);
+                CREATE TABLE leaf PARTITION OF other.middle DEFAULT; CREATE TABLE rest PARTITION OF root DEFAULT""");
+        for (String tables : List.of(
+                "ALL TABLES",
+                "TABLE root, parent",
+                "TABLE leaf (id), ONLY parent (id, doubled)",
+                "TABLES IN SCHEMA other, TABLE leaf")) {
+            for (String options : List.of("publish_via_partition_root", "publish_generated_columns = stored")) {
+                shard.execute("DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR %s WITH (%s)"
+                        .formatted(tables, options));
+                try (SourceConnection connection = new SourceConnection(shard.connect())) {
+                    assertThat(Publication.read(connection, "mirror").tables())
+                            .as(tables + " " + options)
+                            .extracting(table -> table.name() + "|"
+                                    + table.columns().stream()
+                                            .map(PublishedColumn::name)
+                                            .collect(Collectors.joining(",", "{", "}")))
+                            .containsExactlyInAnyOrderElementsOf(
+                                    shard.queryRows("SELECT tablename, attnames FROM pg_publication_tables"));
+                }
+            }
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvFileReader implements RowFileReader {
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
+    private int columnCount = Integer.MAX_VALUE;
 
     CsvFileReader(Path file, char delimiter) throws IOException {
         CSVFormat format = CSVFormat.DEFAULT
@@ -38,7 +40,8 @@ final class CsvFileReader implements RowFileReader {
         if (header == null) {
             throw new IOException("the file is empty; expected a header of column names");
         }
-        return Arrays.stream(header)
+        columnCount = countFields(header);
+        return Arrays.stream(header, 0, columnCount)
                 .map(name -> name == null ? "" : name.strip())
                 .toList();
     }
@@ -46,7 +49,16 @@ final class CsvFileReader implements RowFileReader {
     @Override
     public @Nullable String @Nullable [] readRow() throws IOException {
         try {
-            return records.hasNext() ? records.next().values() : null;
+            while (records.hasNext()) {
+                @Nullable String[] values = records.next().values();
+                int fieldCount = countFields(values);
+                if (fieldCount > 0) {
+                    return values.length > columnCount && fieldCount <= columnCount
+                            ? Arrays.copyOf(values, columnCount)
+                            : values;
+                }
+            }
+            return null;
         } catch (UncheckedIOException exception) {
             throw new IOException("it is not valid UTF-8 CSV: " + exception.getMessage(), exception);
         }
@@ -60,5 +72,14 @@ final class CsvFileReader implements RowFileReader {
     @Override
     public void close() throws IOException {
         parser.close();
+    }
+
+    /** Ignores the blank fields that spreadsheets append for unused rows and columns. */
+    private static int countFields(@Nullable String[] values) {
+        int count = values.length;
+        while (count > 0 && Objects.requireNonNullElse(values[count - 1], "").isBlank()) {
+            count--;
+        }
+        return count;
     }
 }

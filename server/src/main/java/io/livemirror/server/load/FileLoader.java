@@ -1,8 +1,10 @@
 package io.livemirror.server.load;
 
 import io.livemirror.client.SourceWriter;
+import io.livemirror.client.jsonl.DateSpellings;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeRow;
 import java.io.IOException;
@@ -97,7 +99,16 @@ public final class FileLoader {
             if (columnIndex < 0) {
                 throw new LivemirrorException(
                         SqlState.UNDEFINED_COLUMN,
-                        "table \"%s\" has no column \"%s\"".formatted(table.formatName(), name));
+                        "table \"%s\" has no column \"%s\"; %s"
+                                .formatted(
+                                        table.formatName(),
+                                        name,
+                                        name.matches("(?s).*[,;|\\t].*")
+                                                ? "set the file's separator with --delimiter"
+                                                : "its columns are "
+                                                        + table.columns().stream()
+                                                                .map(ColumnSchema::name)
+                                                                .toList()));
             }
             if (IntStream.of(columnIndexes).limit(index).anyMatch(earlier -> earlier == columnIndex)) {
                 throw new LivemirrorException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" appears twice");
@@ -114,7 +125,8 @@ public final class FileLoader {
                 if (values.length != columnIndexes.length) {
                     throw new LivemirrorException(
                             SqlState.BAD_COPY_FILE_FORMAT,
-                            "it has %d fields, and the header has %d".formatted(values.length, columnIndexes.length));
+                            "its field count is %d, and the header's is %d"
+                                    .formatted(values.length, columnIndexes.length));
                 }
                 for (int index = 0; index < values.length; index++) {
                     setValue(row, columnIndexes[index], values[index]);
@@ -135,6 +147,8 @@ public final class FileLoader {
             if (text == null) {
                 row.setNull(columnIndex);
             } else {
+                DateSpellings.requireUnambiguous(
+                        table.columns().get(columnIndex).type(), text);
                 row.setText(columnIndex, text);
             }
         } catch (LivemirrorException exception) {

@@ -126,8 +126,7 @@ public final class TableReconciler {
 
     /** Looks for the DDL that changes rows without sending them. */
     private void compareSources(PublishedTable previous, Set<Long> emptyPartitionOids) {
-        if (!previous.membership().equals(table.membership())
-                || !Objects.equals(previous.rowFilter(), table.rowFilter())) {
+        if (!previous.membership().equals(table.membership())) {
             reloadCause = "its publication changed";
         }
         boolean hasAlteredColumn = false;

@@ -71,6 +71,7 @@ final class TableCopier {
         long[] oids =
                 table.fileNodes().keySet().stream().mapToLong(Long::longValue).toArray();
         rangeCount = Long.parseLong(connection.queryText(sizeQuery, oids)) / RANGE_PAGE_COUNT + 1;
+        String query = table.formatQuery(connection);
         String snapshotName = connection.queryText("SELECT pg_export_snapshot()");
         int helperCount = (int) Math.min(context.options().loadConnectionCount(), rangeCount) - 1;
         CountDownLatch runningHelpers = new CountDownLatch(helperCount);
@@ -83,18 +84,19 @@ final class TableCopier {
                     // their locks would block all three forever.
                     helper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '"
                             + snapshotName + "'; SET LOCAL lock_timeout = '10s'");
-                    copyRanges(helper);
+                    copyRanges(helper, query);
                 }
                 runningHelpers.countDown();
             });
         }
-        copyRanges(connection);
+        copyRanges(connection, query);
         while (!runningHelpers.await(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
             scope.requireActive();
         }
     }
 
-    private void copyRanges(SourceConnection connection) throws SQLException, IOException, InterruptedException {
+    private void copyRanges(SourceConnection connection, String query)
+            throws SQLException, IOException, InterruptedException {
         TextTuple tuple = converter.createTuple();
         List<ChangeRow> rows = new ArrayList<>();
         for (long index = nextRangeIndex.getAndIncrement();
@@ -102,7 +104,7 @@ final class TableCopier {
                 index = nextRangeIndex.getAndIncrement()) {
             String range = "ctid >= '(%d,0)' AND ctid < '(%d,0)'"
                     .formatted(index * RANGE_PAGE_COUNT, (index + 1) * RANGE_PAGE_COUNT);
-            CopyOut copy = connection.getCopyManager().copyOut("COPY (" + table.formatQuery(range) + ") TO STDOUT");
+            CopyOut copy = connection.getCopyManager().copyOut("COPY (" + query + " AND " + range + ") TO STDOUT");
             int rowCount = 0;
             int byteCount = 0;
             for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {

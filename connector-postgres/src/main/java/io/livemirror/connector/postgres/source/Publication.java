@@ -16,47 +16,65 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of a publication, read from the source's catalog. It includes all DDL that {@code snapshot} includes. */
 public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
-    private static final String TABLES_QUERY = """
-            SELECT c.oid::int4, t.schemaname, t.tablename, c.relkind = 'p' AS is_partitioned, t.rowfilter, c.relreplident,
-                   NOT k.indimmediate AS is_deferrable,
+    /**
+     * The view pg_publication_tables and pg_partition_tree lock each table, so they would wait for a long ALTER TABLE, and
+     * could deadlock with a migration. These queries read only catalog rows, and take no lock on a user's table.
+     */
+    private static final String PUBLISHED_RELATIONS = """
+            WITH RECURSIVE publication AS (SELECT p.*, p.xmin::text AS row_version FROM pg_publication p WHERE pubname = ?),
+            listed AS (
+                SELECT c.oid, concat(r.oid, '/', s.oid) AS entry,
+                       CASE WHEN s.oid IS NULL THEN r.prattrs::int2[] END AS column_numbers,
+                       CASE WHEN s.oid IS NULL AND r.prqual IS NOT NULL THEN r.oid END AS filter_oid
+                FROM publication p CROSS JOIN pg_class c
+                LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
+                LEFT JOIN pg_publication_namespace s ON s.pnpubid = p.oid AND s.pnnspid = c.relnamespace
+                WHERE c.relkind IN ('r', 'p') AND c.relpersistence = 'p' AND c.oid >= 16384
+                  AND (p.puballtables OR r.oid IS NOT NULL OR s.oid IS NOT NULL)),
+            tree AS (
+                SELECT oid AS root_oid, oid, entry FROM listed
+                UNION ALL
+                SELECT root_oid, c.oid, entry FROM tree
+                JOIN pg_inherits i ON i.inhparent = tree.oid JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition),
+            published AS (
+                SELECT tree.oid, string_agg(entry, ',' ORDER BY entry) AS entries
+                FROM publication p, tree JOIN pg_class c ON c.oid = tree.oid GROUP BY 1, c.relkind, p.pubviaroot
+                HAVING CASE WHEN p.pubviaroot THEN count(*) = 1 AND bool_and(root_oid = tree.oid) ELSE c.relkind = 'r' END)
+            """;
+
+    private static final String TABLES_QUERY = PUBLISHED_RELATIONS + """
+            SELECT c.oid::int4, n.nspname, c.relname, c.relkind = 'p' AS is_partitioned, l.filter_oid::int8, c.relreplident,
+                   NOT k.indimmediate AS is_deferrable, concat(p.oid, ':', p.row_version, ':', entries) AS membership, file_nodes,
                    ARRAY(SELECT a.attname::text FROM unnest(k.indkey) WITH ORDINALITY u (attnum, n)
                          JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = u.attnum
-                         WHERE u.n <= k.indnkeyatts ORDER BY u.n) AS key_names,
-                   concat(p.oid, ':', p.xmin,
-                          ARRAY(SELECT r.oid FROM pg_publication_rel r WHERE r.prpubid = p.oid
-                                AND (r.prrelid = c.oid OR r.prrelid IN (SELECT pg_partition_ancestors(c.oid))) ORDER BY 1),
-                          ARRAY(SELECT s.oid FROM pg_publication_namespace s
-                                WHERE s.pnpubid = p.oid AND s.pnnspid = c.relnamespace)) AS membership,
-                   ARRAY(SELECT l.oid || ':' || l.relfilenode FROM pg_class l WHERE l.relkind = 'r' AND l.oid = ANY (
-                         c.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE c.relkind = 'p'))) AS file_nodes
-            FROM pg_publication p
-            JOIN pg_publication_tables t ON t.pubname = p.pubname
-            JOIN pg_namespace n ON n.nspname = t.schemaname
-            JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
+                         WHERE u.n <= k.indnkeyatts ORDER BY u.n) AS key_names
+            FROM publication p CROSS JOIN published JOIN pg_class c ON c.oid = published.oid
+            JOIN pg_namespace n ON n.oid = c.relnamespace
+            LEFT JOIN listed l ON l.oid = c.oid
+            LEFT JOIN (SELECT root_oid, array_agg(f.oid || ':' || f.relfilenode) AS file_nodes
+                       FROM tree JOIN pg_class f ON f.oid = tree.oid AND f.relkind = 'r' GROUP BY 1) leaves ON root_oid = c.oid
             LEFT JOIN pg_index k ON k.indrelid = c.oid
                  AND CASE c.relreplident WHEN 'i' THEN k.indisreplident ELSE k.indisprimary END
-            WHERE p.pubname = ? ORDER BY 2, 3""";
+            ORDER BY 2, 3""";
 
-    /** The recursion follows a domain to its base type. Before version 18, generated columns are listed but never sent. */
-    private static final String COLUMNS_QUERY = """
-            WITH RECURSIVE published AS (
+    /** The recursion follows a domain to its base type. Version 18 can publish stored generated columns. */
+    private static final String COLUMNS_QUERY = PUBLISHED_RELATIONS + """
+            , typed AS (
                 SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text AS row_version,
                        CASE WHEN a.atthasmissing THEN (a.attmissingval::text::text[])[1] END AS missing_value,
                        a.atttypid AS base_oid, a.atttypmod AS base_modifier
-                FROM pg_publication_tables t
-                JOIN pg_namespace n ON n.nspname = t.schemaname
-                JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
-                JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = ANY (t.attnames) AND a.attnum > 0
-                WHERE t.pubname = ? AND NOT a.attisdropped
-                  AND (a.attgenerated = '' OR current_setting('server_version_num')::int >= 180000)
+                FROM publication p CROSS JOIN published LEFT JOIN listed l ON l.oid = published.oid
+                JOIN pg_attribute a ON a.attrelid = published.oid AND a.attnum > 0 AND NOT a.attisdropped
+                WHERE CASE WHEN l.column_numbers IS NOT NULL THEN a.attnum = ANY (l.column_numbers)
+                           ELSE a.attgenerated = '' OR (a.attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's') END
                 UNION ALL
                 SELECT attrelid, attnum, attname, atttypid, atttypmod, row_version, missing_value, y.typbasetype, y.typtypmod
-                FROM published JOIN pg_type y ON y.oid = base_oid AND y.typtype = 'd')
+                FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype = 'd')
             SELECT attrelid::int4, attnum, attname, atttypid::int4, atttypmod, row_version, missing_value, base_oid::int4,
                    base_modifier,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels
-            FROM published JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
+            FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
 
     /** Reads the publication in the connection's open REPEATABLE READ transaction. */
     public static Publication readInTransaction(SourceConnection connection, String name) throws SQLException {
@@ -134,13 +152,13 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
         List<String> keyNames = readTexts(row.getArray("key_names"));
         return new PublishedTable(
                 row.getInt("oid"),
-                row.getString("schemaname"),
-                row.getString("tablename"),
+                row.getString("nspname"),
+                row.getString("relname"),
                 row.getBoolean("is_partitioned"),
                 columns,
                 keyNames,
                 findKeyProblem(row, keyNames, columns),
-                row.getString("rowfilter"),
+                row.getLong("filter_oid"),
                 row.getString("membership"),
                 fileNodes);
     }

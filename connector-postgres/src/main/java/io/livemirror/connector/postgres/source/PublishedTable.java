@@ -2,6 +2,7 @@ package io.livemirror.connector.postgres.source;
 
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyNames the columns of its replica identity
  * @param keyProblem why the table has no usable key and how to give it one, or null
+ * @param rowFilterOid the {@code pg_publication_rel} row that has its row filter, or 0
  * @param membership identifies the catalog rows through which it is published
  * @param fileNodes by relation OID, of the table or of each leaf partition; a rewrite changes one
  */
@@ -23,7 +25,7 @@ public record PublishedTable(
         List<PublishedColumn> columns,
         List<String> keyNames,
         @Nullable String keyProblem,
-        @Nullable String rowFilter,
+        long rowFilterOid,
         String membership,
         Map<Long, Long> fileNodes) {
     /** Returns the quoted, qualified name. */
@@ -36,14 +38,15 @@ public record PublishedTable(
         return (isPartitioned ? "" : "ONLY ") + formatName();
     }
 
-    /** Returns a query of the published rows and columns that also satisfy {@code condition}. */
-    public String formatQuery(String condition) {
+    /** Returns a query of the published rows and columns, to which {@code AND condition} can be appended. */
+    public String formatQuery(SourceConnection connection) throws SQLException {
+        String filter = connection.queryText(
+                "SELECT coalesce(max(pg_get_expr(prqual, prrelid)), 'true') FROM pg_publication_rel WHERE oid = ?::int8::oid",
+                rowFilterOid);
         String columnNames = columns.stream()
                 .map(column -> SourceConnection.quoteName(column.name()))
                 .collect(Collectors.joining(", "));
-        return "SELECT %s FROM %s WHERE %s%s"
-                .formatted(
-                        columnNames, formatRelation(), condition, rowFilter == null ? "" : " AND (" + rowFilter + ")");
+        return "SELECT %s FROM %s WHERE (%s)".formatted(columnNames, formatRelation(), filter);
     }
 
     /** Returns the definition of a new mirrored table. Only its key is NOT NULL, because shards can differ. */
