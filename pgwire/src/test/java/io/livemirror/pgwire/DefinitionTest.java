@@ -69,6 +69,13 @@ class DefinitionTest extends ServerTestBase {
     }
 
     @Test
+    void unconstrainedNumericKeepsTheScaleOfItsDefault() throws IOException {
+        client.queryRows(
+                "ALTER TABLE parcel ADD length integer DEFAULT 7; ALTER TABLE parcel ALTER length TYPE numeric(12,2); ALTER TABLE parcel ALTER length TYPE numeric");
+        assertThat(client.queryRows("SELECT adbin FROM pg_attrdef")).containsExactly("7.00");
+    }
+
+    @Test
     void alterTableNeverReusesAColumnId() throws IOException {
         client.queryRows(
                 "ALTER TABLE parcel DROP COLUMN weight, ADD COLUMN weight numeric(5,2) DEFAULT 1 + 0.5, ALTER COLUMN id TYPE bigint");

@@ -117,10 +117,11 @@ final class GatewayQuery {
                 }
                 return executePlan(snapshot);
             } catch (LivemirrorException e) {
-                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
-                        || result.hasOutput()
-                        || attempt == MAX_SNAPSHOT_ATTEMPTS) {
+                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
                     throw e;
+                }
+                if (result.hasOutput() || attempt == MAX_SNAPSHOT_ATTEMPTS) {
+                    throw services.chooser.explainRefusal(sources, timestampMicros, e);
                 }
             } finally {
                 services.snapshots.releaseSnapshot(snapshot);

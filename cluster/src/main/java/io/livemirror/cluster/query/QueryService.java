@@ -39,12 +39,13 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     private QueryService(
             QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
+        MemoryPool memory = new MemoryPool(options.memoryBytes());
         node = new QueryNode(
                 options,
                 transport,
                 watermarks,
-                new QueryScheduler(options.threadCount()),
-                new MemoryPool(options.memoryBytes()),
+                new QueryScheduler(options.threadCount(), memory),
+                memory,
                 new PinRegistry(transport.getLocalNodeId(), stores),
                 new FragmentCodec(),
                 new RejoiningNodes(Clock.SYSTEM));

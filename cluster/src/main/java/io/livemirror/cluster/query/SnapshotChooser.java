@@ -111,6 +111,30 @@ final class SnapshotChooser {
         }
     }
 
+    /**
+     * Returns the error of a query that replicas refused to pin at {@code timestampMicros}. After a restart, their
+     * restored horizons are ahead of the one that the gateway knows, so only the refusal shows that a source is behind.
+     */
+    LivemirrorException explainRefusal(
+            List<SourceDefinition> sources, long timestampMicros, LivemirrorException refusal) {
+        WatermarkView view = watermarks.getView();
+        return sources.stream()
+                .filter(source -> isBehindOthers(source, sources, timestampMicros, view))
+                .findFirst()
+                .map(source -> new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "source \"%s\" has not caught up with the other sources: %s"
+                                .formatted(source.name(), refusal.getMessage()),
+                        refusal))
+                .orElse(refusal);
+    }
+
+    private static boolean isBehindOthers(
+            SourceDefinition source, List<SourceDefinition> sources, long timestampMicros, WatermarkView view) {
+        return getWatermark(source, view) <= timestampMicros
+                && sources.stream().anyMatch(other -> getWatermark(other, view) > timestampMicros);
+    }
+
     private long findMinimumWatermark(List<SourceDefinition> sources, WatermarkView view) {
         long minimum = SourceWatermark.FINISHED_WATERMARK;
         for (SourceDefinition source : sources) {
@@ -137,9 +161,7 @@ final class SnapshotChooser {
                         source, "has no watermark: it has sent no transaction or heartbeat", JOIN_TIMEOUT_NANOS);
             }
             // No horizon passes its own source's watermark, so only a more advanced source can refuse the timestamp.
-            if (timestampMicros < view.getHorizonMicros()
-                    && watermark.watermarkMicros() <= timestampMicros
-                    && sources.stream().anyMatch(other -> getWatermark(other, view) > timestampMicros)) {
+            if (timestampMicros < view.getHorizonMicros() && isBehindOthers(source, sources, timestampMicros, view)) {
                 return createUnready(
                         source,
                         "has not caught up with the other sources: its watermark is %s, and the oldest snapshot is %s"

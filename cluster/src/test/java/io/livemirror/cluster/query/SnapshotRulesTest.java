@@ -147,6 +147,16 @@ final class SnapshotRulesTest extends QueryTestBase {
     }
 
     @Test
+    void namesTheSourceBehindHorizonsThatTheGatewayDoesNotKnow() {
+        cluster.insertRows(1000, 10, 0);
+        for (int nodeId : List.of(2, 3)) {
+            cluster.getStore(nodeId, 2).advanceWatermark(2000);
+            cluster.getStore(nodeId, 2).advanceHorizon(2000);
+        }
+        assertFails(startQuery(ALL_ROWS), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "\"source_1\" has not caught up");
+    }
+
+    @Test
     void choosesNewSnapshotWhenEveryHorizonHasPassedTheFirst() {
         cluster.insertRows(1000, 10, 0);
         AtomicBoolean hasDiscarded = new AtomicBoolean();

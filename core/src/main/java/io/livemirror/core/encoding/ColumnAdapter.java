@@ -5,6 +5,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.TypeNames;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,10 @@ public final class ColumnAdapter {
      */
     public static EncodedColumn adaptColumn(@Nullable EncodedColumn stored, ColumnSchema schema, int rowCount) {
         DataType type = schema.type();
+        if (stored != null && hasSmallerScale(stored.getType(), schema.formerScale())) {
+            DataType formerType = DataType.ofNumeric(TypeNames.MAX_NUMERIC_PRECISION, schema.formerScale());
+            return new ConvertedColumn(new ConvertedColumn(stored, formerType), type);
+        }
         if (stored != null) {
             return hasSameRepresentation(stored.getType(), type) ? stored : new ConvertedColumn(stored, type);
         }
@@ -29,6 +34,11 @@ public final class ColumnAdapter {
         return type.getPhysicalType() == PhysicalType.LONG
                 ? ConstantColumn.ofLong(type, TextFormat.parseLong(type, text, ZoneOffset.UTC), rowCount)
                 : ConstantColumn.ofBytes(type, TextFormat.parseBytes(type, text, ZoneOffset.UTC), rowCount);
+    }
+
+    private static boolean hasSmallerScale(DataType storedType, int scale) {
+        return scale > Math.max(0, storedType.scale())
+                && (storedType.kind().isInteger() || storedType.precision() != DataType.UNSPECIFIED);
     }
 
     private static boolean hasSameRepresentation(DataType storedType, DataType type) {

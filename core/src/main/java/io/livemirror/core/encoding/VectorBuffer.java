@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.vector.BatchMemory;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
@@ -252,7 +253,9 @@ public final class VectorBuffer {
                         "%d values of one column need %d bytes, above the limit of %d"
                                 .formatted(rowCount, requiredSize, MAX_DATA_SIZE));
             }
-            data = Arrays.copyOf(data, Math.clamp(2L * data.length, (int) requiredSize, MAX_DATA_SIZE));
+            int newSize = Math.clamp(2L * data.length, (int) requiredSize, MAX_DATA_SIZE);
+            BatchMemory.reserveForVector(newSize, 1);
+            data = Arrays.copyOf(data, newSize);
             arrayVersion++;
         }
     }

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Looks up types by the names that SQL gives them. */
 public final class TypeNames {
-    private static final int MAX_NUMERIC_PRECISION = 1000;
+    public static final int MAX_NUMERIC_PRECISION = 1000;
     private static final int MAX_STRING_LENGTH = 10 * 1024 * 1024;
     private static final int MAX_TIME_PRECISION = 6;
     private static final Map<String, TypeKind> KINDS_BY_NAME = new HashMap<>();

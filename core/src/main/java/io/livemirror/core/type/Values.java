@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.BatchMemory;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
@@ -149,12 +150,15 @@ public final class Values {
         return new BytesVector(data.toByteArray(), starts, lengths, nulls);
     }
 
+    /** Fails if computed values of {@code byteCount} exceed the limit of a batch or the free query memory. */
     public static void checkByteCount(long byteCount) {
         if (byteCount > MAX_BYTES) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "computed values of " + byteCount + " bytes exceed the limit of " + MAX_BYTES + " bytes per batch");
         }
+        // The boxed values, a buffer that doubles, and the vector.
+        BatchMemory.reserveForVector(byteCount, 4);
     }
 
     /** Returns the scale with which longs hold all the numerics, or -1. */

@@ -159,6 +159,10 @@ class EncodedColumnTest {
         assertThat(RandomColumn.decodeAll(adaptColumn(stored, DataType.ofNumeric(30, 3), null)))
                 .map(String::valueOf)
                 .containsExactly("1.250", "null", "-0.030");
+        ColumnSchema unconstrained = new ColumnSchema(1, "c", DataType.NUMERIC, true, null, 4);
+        assertThat(RandomColumn.decodeAll(ColumnAdapter.adaptColumn(stored, unconstrained, 3)))
+                .map(String::valueOf)
+                .containsExactly("1.2500", "null", "-0.0300");
     }
 
     private static EncodedColumn adaptColumn(EncodedColumn stored, DataType type, String defaultText) {

@@ -39,7 +39,7 @@ public final class ExpressionCompiler {
 
     /** Parameters and outer references are read from {@code context} at each evaluation. */
     public static Evaluator compile(Expression expression, EvaluationContext context) {
-        return new ExpressionCompiler(context, true).compileNode(expression);
+        return SlicingEvaluator.wrapIfNeeded(new ExpressionCompiler(context, true).compileNode(expression), expression);
     }
 
     Evaluator compileNode(Expression expression) {

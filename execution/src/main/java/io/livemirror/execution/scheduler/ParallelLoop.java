@@ -92,6 +92,7 @@ final class ParallelLoop {
     private void processItems() {
         QueryThread thread = QueryThread.getCurrent();
         ParallelLoop previousLoop = thread.currentLoop;
+        long previousBatchBytes = thread.getBatchBytes();
         thread.currentLoop = this;
         try {
             LoopWorker worker = null;
@@ -116,6 +117,7 @@ final class ParallelLoop {
             recordFailure(QueryTask.convertFailure(e));
         } finally {
             thread.currentLoop = previousLoop;
+            thread.restoreBatchBytes(previousBatchBytes);
         }
     }
 

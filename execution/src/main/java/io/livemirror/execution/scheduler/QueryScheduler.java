@@ -1,5 +1,6 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.execution.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -29,6 +30,9 @@ public final class QueryScheduler implements AutoCloseable {
 
     /** The threads that are in {@link QueryTask#waitForConsumer}. */
     final AtomicInteger suspendedThreadCount = new AtomicInteger();
+
+    /** The node's budget for all queries, against which threads reserve their large batches. */
+    final MemoryPool memory;
 
     private final int slotCount;
     // After it is shut down, the caller starts the thread.
@@ -77,7 +81,8 @@ public final class QueryScheduler implements AutoCloseable {
         }
     }
 
-    public QueryScheduler(int slotCount) {
+    public QueryScheduler(int slotCount, MemoryPool memory) {
+        this.memory = memory;
         this.slotCount = slotCount;
         freeSlotCount = slotCount;
         threadStarter.prestartCoreThread();

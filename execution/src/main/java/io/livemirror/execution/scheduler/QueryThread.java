@@ -1,5 +1,9 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.BatchMemory;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.scheduler.QueryScheduler.Request;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -10,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A thread of the {@link QueryScheduler}. Its OS priority can be lowered, so that replay preempts it, but not raised. */
-final class QueryThread extends Thread {
+final class QueryThread extends Thread implements BatchMemory {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
@@ -26,11 +30,16 @@ final class QueryThread extends Thread {
     ParallelLoop currentLoop;
 
     private final QueryScheduler scheduler;
+    /** The largest batch of the loops and the request that this thread is running. */
+    private final MemoryReservation batchReservation;
+
+    private boolean refusesReservations;
     private volatile @Nullable Request grant;
 
     QueryThread(QueryScheduler scheduler, String name, Request firstRequest) {
         super(null, null, name, STACK_BYTES, false);
         this.scheduler = scheduler;
+        batchReservation = scheduler.memory.createReservation();
         grant = firstRequest;
         setDaemon(true);
     }
@@ -46,6 +55,32 @@ final class QueryThread extends Thread {
         while (hasRun) {
             hasRun = runRequest(scheduler.waitForNextRequest(this));
         }
+    }
+
+    @Override
+    public void reserveBatchBytes(long byteCount) {
+        if (refusesReservations) {
+            throw new LivemirrorException(SqlState.OUT_OF_MEMORY, "a batch needs %d bytes".formatted(byteCount));
+        }
+        if (byteCount > getBatchBytes()) {
+            batchReservation.resize(byteCount, "a batch of long values");
+        }
+    }
+
+    @Override
+    public boolean setRefusesReservations(boolean refuses) {
+        boolean previous = refusesReservations;
+        refusesReservations = refuses;
+        return previous;
+    }
+
+    long getBatchBytes() {
+        return batchReservation.getReservedBytes();
+    }
+
+    /** Releases what was reserved since {@link #getBatchBytes} returned {@code previousBytes}. */
+    void restoreBatchBytes(long previousBytes) {
+        batchReservation.tryResize(previousBytes);
     }
 
     void lowerPriority() {
@@ -93,6 +128,8 @@ final class QueryThread extends Thread {
             Objects.requireNonNull(request.body).run();
         } catch (RuntimeException | Error e) {
             LOGGER.error("query thread {} has an unhandled failure", getName(), e);
+        } finally {
+            restoreBatchBytes(0);
         }
         return true;
     }

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 final class PlanHarness implements AutoCloseable, GatewayServices {
     private static final int BATCH_ROW_COUNT = 700;
 
-    private final QueryScheduler scheduler = new QueryScheduler(4);
+    private final QueryScheduler scheduler = new QueryScheduler(4, new MemoryPool(32 << 20));
     private final Map<String, List<Batch>> tables = new HashMap<>();
     private final Path spillDirectory;
     private long memoryLimitBytes = 1L << 30;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Values;
+import io.livemirror.execution.memory.MemoryPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +21,33 @@ import org.junit.jupiter.api.Timeout;
 /** Tests the slot limit, priorities, cancellation and failure of parallel loops. */
 @Timeout(60)
 final class QuerySchedulerTest {
+    private final MemoryPool memory = new MemoryPool(64 << 20);
+
+    @Test
+    void reservesLargeBatchesUntilTheirLoopEnds() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask task = scheduler.createTask(false);
+            Runnable query = () -> {
+                task.runParallel(1, () -> _ -> {
+                    Values.checkByteCount(2 << 20);
+                    assertThat(memory.getReservedBytes()).isZero();
+                    Values.checkByteCount(8 << 20);
+                    assertThat(memory.getReservedBytes()).isEqualTo(32 << 20);
+                    assertThatThrownBy(() -> Values.checkByteCount(20 << 20))
+                            .hasMessageStartingWith("out of memory: a batch of long values needs 83886080 bytes");
+                });
+                assertThat(memory.getReservedBytes()).isZero();
+            };
+            CompletableFuture.runAsync(query, task::start).join();
+        }
+    }
+
     @Test
     void processesEachItemOnceWithinTheSlotsAndExtraSlots() {
         AtomicInteger runningCount = new AtomicInteger();
         AtomicInteger peakCount = new AtomicInteger();
         AtomicLong indexSum = new AtomicLong();
-        try (QueryScheduler scheduler = new QueryScheduler(3)) {
+        try (QueryScheduler scheduler = new QueryScheduler(3, memory)) {
             List<CompletableFuture<Void>> futures = new ArrayList<>();
             for (int taskIndex = 0; taskIndex < 10; taskIndex++) {
                 QueryTask task = scheduler.createTask(taskIndex % 2 == 0);
@@ -45,7 +68,7 @@ final class QuerySchedulerTest {
 
     @Test
     void newQueryPreemptsEndlessOneAndCancelsIt() {
-        try (QueryScheduler scheduler = new QueryScheduler(1)) {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
             QueryTask endless = scheduler.createTask(false);
             CompletableFuture<Void> result = CompletableFuture.runAsync(
                     () -> endless.runParallel(Integer.MAX_VALUE, () -> _ -> spinBriefly()), endless::start);
@@ -66,7 +89,7 @@ final class QuerySchedulerTest {
     void longQueriesShareTheOrdinarySlots() {
         AtomicInteger runningCount = new AtomicInteger();
         AtomicInteger peakCount = new AtomicInteger();
-        try (QueryScheduler scheduler = new QueryScheduler(2)) {
+        try (QueryScheduler scheduler = new QueryScheduler(2, memory)) {
             List<QueryTask> tasks =
                     Stream.generate(() -> scheduler.createTask(false)).limit(8).toList();
             tasks.stream()
@@ -86,7 +109,7 @@ final class QuerySchedulerTest {
 
     @Test
     void waitingTaskGivesUpItsSlot() {
-        try (QueryScheduler scheduler = new QueryScheduler(1)) {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
             AtomicBoolean isReady = new AtomicBoolean();
             QueryTask waiting = scheduler.createTask(false);
             CompletableFuture<Void> result =
@@ -101,7 +124,7 @@ final class QuerySchedulerTest {
 
     @Test
     void failureWakesTheOtherWorkersOfTheLoop() {
-        try (QueryScheduler scheduler = new QueryScheduler(2)) {
+        try (QueryScheduler scheduler = new QueryScheduler(2, memory)) {
             QueryTask task = scheduler.createTask(false);
             CompletableFuture<Void> result = CompletableFuture.runAsync(
                     () -> task.runParallel(1002, () -> itemIndex -> {

@@ -196,12 +196,17 @@ public final class TableEditor {
 
     private void replaceColumn(ColumnSchema column, String columnName, DataType type, boolean nullable) {
         String defaultText = column.defaultText();
-        if (defaultText != null && column.type().kind() == TypeKind.REAL) {
-            // The shortest text of a real, such as 0.1, denotes another value as a double.
+        boolean isNumeric = column.type().kind() == TypeKind.NUMERIC;
+        if (defaultText != null && (isNumeric || column.type().kind() == TypeKind.REAL)) {
+            // The text depends on the old type: a real 0.1 is another value as a double, and a numeric keeps its scale.
             defaultText = TextFormat.formatObject(
                     type, TextFormat.parseObject(column.type(), defaultText, ZoneOffset.UTC), ZoneOffset.UTC);
         }
-        columns.set(columns.indexOf(column), new ColumnSchema(column.id(), columnName, type, nullable, defaultText));
+        boolean losesScale = isNumeric && !type.equals(column.type()) && type.precision() == DataType.UNSPECIFIED;
+        int formerScale = losesScale ? column.type().scale() : column.formerScale();
+        columns.set(
+                columns.indexOf(column),
+                new ColumnSchema(column.id(), columnName, type, nullable, defaultText, formerScale));
     }
 
     private void requireUnusedName(String columnName) {
