@@ -73,3 +73,8 @@ Nine of the 30 removals at first failed nothing, and got the tests below, except
 
 Refusing the frames of an earlier connection has no line to remove, because a source has one stream at a time.
 `IngestRulesTest.newConnectionAbandonsTheFragmentsAndRefusesTheFramesOfTheEarlierOne` checks it.
+
+## Result
+
+At commit 04ca39f, seeds 0 to 99,999 ran without a violation: 2.2 billion events, 67 million saved transactions, 11.4
+million checked snapshots, 1.0 million leaderships and 790,000 restores from a checkpoint.

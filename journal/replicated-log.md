@@ -48,6 +48,10 @@ saved watermark, for a fault on each node in turn.
 
 A sender gives up on a paused leader after 400 ms, before the election, and a follower used to send it straight back.
 
+`livemirror verify` at 1 M changes/s on a quiet machine showed gaps of 0.25 to 0.9 s when a node *rejoined*. A replica
+counted as ready with up to 16 MiB of replay backlog, and took its leaderships back after 1 s with a cold JVM. It now
+needs a backlog under 64 KiB, and waits 5 s. We have not measured that change under load.
+
 ## Preallocation
 
 The design asked for preallocated segments. With `O_DIRECT` and `O_DSYNC` on this machine's ext4, 1,000 writes each:
