@@ -60,6 +60,21 @@
     <!-- ./mvnw -Prelease -Dmaven.test.skip package writes distribution/target/livemirror-VERSION.tar.gz. -->
     <profile>
       <id>release</id>
+      <dependencies>
+        <dependency>
+          <!-- Builds the plugin directory first. This scope keeps it off the nodes' class path. -->
+          <groupId>io.livemirror</groupId>
+          <artifactId>livemirror-connector-trino</artifactId>
+          <version>${project.version}</version>
+          <scope>provided</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -20,6 +20,10 @@
         <exclude>bin/test</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>../connector-trino/target/plugin</directory>
+      <outputDirectory>trino-plugin</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -66,7 +66,7 @@ final class BatchPageSource implements ConnectorPageSource {
         }
     }
 
-    private BatchPageSource(SqlClient client, SourceSplit split, TableScan scan, List<RelationColumn> columns) {
+    BatchPageSource(SqlClient client, SourceSplit split, TableScan scan, List<RelationColumn> columns) {
         this.client = client;
         this.split = split;
         this.scan = scan;

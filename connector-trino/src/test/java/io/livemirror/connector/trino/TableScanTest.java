@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trino.Session;
+import io.trino.spi.connector.SchemaTableName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -180,6 +181,33 @@ class TableScanTest {
         assertThat(TestTrino.queryRows(session, "SELECT sum(id) FROM item")).containsExactly("6");
         assertThatThrownBy(() -> TestTrino.queryRows(session, "SELECT note FROM item"))
                 .hasMessageContaining("permission denied");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE volatile_item; CREATE TABLE volatile_item (id integer PRIMARY KEY, size integer) | the relation was replaced
+            ALTER TABLE volatile_item ALTER COLUMN size TYPE bigint | the type of column size changed to bigint
+            """)
+    void splitFailsIfTheDefinitionChangedAfterPlanning(String change, String expectedMessage) throws Exception {
+        mirror.executeNative("CREATE TABLE volatile_item (id integer PRIMARY KEY, size integer)");
+        SqlClient client = new SqlClient(CatalogOptions.parse(
+                Map.of("livemirror.servers", mirror.endpoints.sqlAddresses().getFirst())));
+        TableScan scan = new RelationCatalog(client).findScan(new SchemaTableName("public", "volatile_item"));
+        mirror.executeNative(change);
+        SourceSplit split = new SourceSplit(List.of(), Map.of("snapshot_sources", "east"));
+        try (BatchPageSource pages = new BatchPageSource(client, split, scan, scan.columns())) {
+            assertThatThrownBy(pages::getNextSourcePage).hasMessageContaining(expectedMessage);
+        } finally {
+            mirror.executeNative("DROP TABLE volatile_item");
+        }
+    }
+
+    @Test
+    void failedQueryReleasesItsSnapshotAndConnections() throws InterruptedException {
+        assertThatThrownBy(() -> mirror.queryTrino("SELECT 1 / (id - id) FROM item"))
+                .hasMessageContaining("Division by zero");
+        mirror.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'trino'");
+        mirror.waitUntilTrue("SELECT count(*) = 0 FROM system.pins");
     }
 
     private static List<String> queryIds(String propertyName, String value) {

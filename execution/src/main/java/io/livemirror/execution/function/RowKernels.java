@@ -8,6 +8,7 @@ import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression.Call;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
+import io.livemirror.execution.scheduler.QueryTask;
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds kernels from functions of one row. They skip null rows, whose values are unspecified. */
 public final class RowKernels {
+    /** A function of a shorter byte string is too quick to need a cancellation check. */
+    private static final int MIN_CHECKED_LENGTH = 1024;
+
     private RowKernels() {}
 
     static Kernel.Factory fromRowFunction(RowFunction function, boolean strict) {
@@ -24,6 +28,8 @@ public final class RowKernels {
                 @Nullable Object[] results = new Object[rowCount];
                 long characterCount = 0;
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    // One call, such as a regular expression match, can take a second.
+                    QueryTask.throwIfCurrentTaskCancelled();
                     if (arguments.loadRow(vectors, rowIndex) || !strict) {
                         results[rowIndex] = function.apply(arguments);
                         characterCount += results[rowIndex] instanceof String text ? text.length() : 0;
@@ -82,6 +88,9 @@ public final class RowKernels {
             long[] results = new long[rowCount];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 if (!input.isNull(rowIndex)) {
+                    if (input.lengths()[rowIndex] >= MIN_CHECKED_LENGTH) {
+                        QueryTask.throwIfCurrentTaskCancelled();
+                    }
                     results[rowIndex] =
                             function.apply(input.data(), input.starts()[rowIndex], input.lengths()[rowIndex]);
                 }

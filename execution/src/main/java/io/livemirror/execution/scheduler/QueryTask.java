@@ -52,6 +52,13 @@ public final class QueryTask {
         };
     }
 
+    /** Calls {@link #throwIfCancelled} on the task that the calling thread runs, if there is one. */
+    public static void throwIfCurrentTaskCancelled() {
+        if (Thread.currentThread() instanceof QueryThread thread && thread.currentTask != null) {
+            thread.currentTask.throwIfCancelled();
+        }
+    }
+
     /** Runs {@code body} on a query thread, once per task. It runs even if the task is cancelled first. */
     public void start(Runnable body) {
         scheduler.submitBody(this, body, true);

@@ -29,6 +29,10 @@ final class QueryThread extends Thread implements BatchMemory {
     @Nullable
     ParallelLoop currentLoop;
 
+    /** The task whose request this thread is running. */
+    @Nullable
+    QueryTask currentTask;
+
     private final QueryScheduler scheduler;
     /** The largest batch of the loops and the request that this thread is running. */
     private final MemoryReservation batchReservation;
@@ -124,6 +128,7 @@ final class QueryThread extends Thread implements BatchMemory {
         }
         startTimeSlice();
         takeCpuNanos();
+        currentTask = request.task;
         try {
             Objects.requireNonNull(request.body).run();
         } catch (RuntimeException | Error e) {
@@ -131,6 +136,7 @@ final class QueryThread extends Thread implements BatchMemory {
         } finally {
             restoreBatchBytes(0);
         }
+        currentTask = null;
         return true;
     }
 }
