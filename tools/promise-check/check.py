@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""Checks a record against each promise, without a cluster. Exits with 1 if there is a violation."""
+
+import argparse
+import json
+import sys
+from collections import Counter
+from pathlib import Path
+
+from event_log import read_events
+from history import History, replay_sources
+from mutations import create_replacements
+from promises import CHECKS, get_percentile, measure_healthy_lag
+
+PRINTED_VIOLATION_COUNT = 3
+
+
+def find_violations(check, history):
+    results = list(check(history))
+    return len(results), [(event, violation) for event, violation in results if violation]
+
+
+def print_summary(history):
+    replays = history.replays.values()
+    print(f"transactions={sum(len(replay.commit_timestamps) for replay in replays)}", end=" ")
+    print(f"changes={sum(replay.change_count for replay in replays)}")
+    print("answers:", dict(Counter(query["name"] for query in history.answers)))
+    print("errors:", dict(Counter(query["sqlstate"] for query in history.events["query"] if query["sqlstate"])))
+    cursors = [query for query in history.answers if query["transaction"] and query["name"] == "account_export"]
+    print(
+        "phases that a completed cursor's pin overlapped:",
+        sorted({name for query in cursors for name in history.get_phase_names(query)}),
+    )
+    for name in ["rewrite_count", "file_count", "index_bytes"]:
+        print(f"highest {name}={max((event[name] for event in history.events['statistics']), default=0)}")
+    print(f"highest memory={max(event['anonymous_bytes'] for event in history.events['memory']) >> 20} MiB")
+    for name, lags in zip(["healthy lag", "the generator's part"], measure_healthy_lag(history)):
+        if lags:
+            p50, p99 = (get_percentile(lags, fraction) / 1_000 for fraction in [0.5, 0.99])
+            print(f"{name}: p50={p50:.1f} ms p99={p99:.1f} ms of {len(lags)} probes")
+
+
+def run_checks(history):
+    failure_count = 0
+    for check in CHECKS:
+        examined_count, violations = find_violations(check, history)
+        print(f"{'FAIL' if violations else 'ok  '} {check.__name__}: {len(violations)} violations in {examined_count}")
+        for event, violation in violations[:PRINTED_VIOLATION_COUNT]:
+            fields = json.dumps({name: value for name, value in event.items() if name != "rows"})
+            print(f"     phases={history.get_phase_names(event)}: {violation[:1000]}\n       {fields}")
+        failure_count += bool(violations)
+    return failure_count
+
+
+def run_mutations(events, replays, replacements):
+    failure_count = 0
+    for description, check, index, replacement in replacements:
+        _, violations = find_violations(check, History([*events[:index], replacement, *events[index + 1 :]], replays))
+        is_detected = any(event is replacement for event, _ in violations)
+        print(f"{'ok  ' if is_detected else 'FAIL'} {check.__name__} must detect {description}")
+        failure_count += not is_detected
+    return failure_count
+
+
+def check_record():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record_directory", type=Path, help="the output of record.py")
+    parser.add_argument(
+        "--mutations", action="store_true", help="also test the checks, with falsified copies of a complete record"
+    )
+    options = parser.parse_args()
+    events = read_events(options.record_directory)
+    replacements = list(create_replacements(events)) if options.mutations else []
+    replays = replay_sources(options.record_directory, events + [replacement[-1] for replacement in replacements])
+    history = History(events, replays)
+    print_summary(history)
+    return run_checks(history) + run_mutations(events, replays, replacements)
+
+
+if __name__ == "__main__":
+    sys.exit(1 if check_record() else 0)

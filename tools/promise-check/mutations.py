@@ -1,0 +1,112 @@
+"""Falsifications of a record. Each changes one kind of event, and names the check that must then fail."""
+
+from datetime import timedelta
+
+from history import EPOCH, get_snapshot
+import promises
+
+
+def shift_snapshot(query, microseconds):
+    text = (EPOCH + timedelta(microseconds=get_snapshot(query) + microseconds)).isoformat(" ")
+    return {"notice_snapshot": text, "parameter_snapshot": text}
+
+
+def increment_last_value(query):
+    *rows, last_row = query["rows"]
+    return {"rows": [*rows, [*last_row[:-1], str(int(last_row[-1]) + 1)]]}
+
+
+def select_answers(**fields):
+    return lambda event: (
+        event["type"] == "query" and not event["sqlstate"] and event["rows"] and fields.items() <= event.items()
+    )
+
+
+def select_events(event_type, **fields):
+    return lambda event: event["type"] == event_type and fields.items() <= event.items()
+
+
+# (description, the check, which events qualify, the new fields of the last one that does)
+MUTATIONS = [
+    ("part of a transaction", promises.check_exact_prefix, select_answers(name="counters"), increment_last_value),
+    (
+        "a wrong exported value",
+        promises.check_exact_prefix,
+        select_answers(name="account_export"),
+        increment_last_value,
+    ),
+    (
+        "a missing row",
+        promises.check_exact_prefix,
+        select_answers(name="all_tables"),
+        lambda e: {"rows": e["rows"][1:]},
+    ),
+    (
+        "a repeated row",
+        promises.check_exact_prefix,
+        select_answers(name="lookup"),
+        lambda e: {"rows": e["rows"] + e["rows"][:1]},
+    ),
+    (
+        "old rows with a newer snapshot",
+        promises.check_exact_prefix,
+        select_answers(name="join"),
+        lambda e: shift_snapshot(e, 100_000),
+    ),
+    ("a decreasing watermark", promises.check_acknowledgements, select_events("saved"), lambda e: {"watermark": 1}),
+    (
+        "an unsent transaction saved",
+        promises.check_acknowledgements,
+        select_events("saved"),
+        lambda e: {"saved_sequence": 1 << 40},
+    ),
+    (
+        "a lost transaction",
+        promises.check_durability,
+        select_events("source_state"),
+        lambda e: {"saved_sequence": e["saved_sequence"] - 1},
+    ),
+    (
+        "a change applied twice",
+        promises.check_exactly_once,
+        select_events("source_state"),
+        lambda e: {"anomaly_count": e["anomaly_count"] + 1},
+    ),
+    ("no snapshot notice", promises.check_snapshot_report, select_answers(), lambda e: {"notice_snapshot": None}),
+    (
+        "a stale answer",
+        promises.check_staleness_limit,
+        select_answers(staleness_hint="200ms"),
+        lambda e: {"send_time": get_snapshot(e) + 200_001},
+    ),
+    (
+        "a decreasing snapshot",
+        promises.check_snapshot_order,
+        select_answers(role="saved_state"),
+        lambda e: shift_snapshot(e, -1),
+    ),
+    (
+        "a new snapshot in a transaction",
+        promises.check_repeatable_read,
+        select_answers(role="transaction", name="join"),
+        lambda e: shift_snapshot(e, 1),
+    ),
+    (
+        "a failed sender",
+        promises.check_ingest_exits,
+        select_events("ingest_exit", cause="end_of_input"),
+        lambda e: {"exit_code": 1},
+    ),
+    ("an internal error", promises.check_errors, select_answers(role="probe"), lambda e: {"sqlstate": "XX000"}),
+    ("too much memory", promises.check_memory_bound, select_events("memory"), lambda e: {"anonymous_bytes": 1 << 50}),
+    ("an incomplete run", promises.check_coverage, select_events("end"), lambda e: {"type": "aborted"}),
+]
+
+
+def create_replacements(events):
+    """Yields (description, check, event index, falsified event) for each mutation."""
+    for description, check, is_selected, get_fields in MUTATIONS:
+        index = next((index for index in reversed(range(len(events))) if is_selected(events[index])), None)
+        if index is None:
+            raise SystemExit(f"the record is incomplete: it has no event for mutation={description!r}")
+        yield description, check, index, {**events[index], **get_fields(events[index])}

@@ -1,0 +1,242 @@
+"""One generator per promise. Each yields (event, violation) for what it examines; violation is falsy if it holds."""
+
+import bisect
+import re
+from collections import Counter
+
+from history import get_request, get_snapshot, get_start_time
+from queries import QUERIES
+from sql_connection import CONNECTION_LOST
+
+LAG_LIMIT_MICROSECONDS = 50_000
+EXPECTED_INGEST_MESSAGES = {
+    "incomplete_input": r"inside|incomplete",
+    "invalid_value": r"(?=.*line)(?=.*account)(?=.*category)(?=.*not_a_number)",
+    "sequence_gap": r"sequence",
+}
+
+
+def get_staleness_limit(query):
+    text = query.get("staleness_hint") or query.get("settings", {}).get("max_staleness")
+    return text and int(text.removesuffix("ms")) * 1_000
+
+
+def check_exact_prefix(history):
+    """Each result equals the model after exactly the transactions at or before its snapshot, with no partial load."""
+    for query in history.snapshot_answers:
+        request = get_request(query)
+        expected = {source: history.replays[source].expected_rows[request] for source in history.get_sources(query)}
+        loading_sources = [source for source, rows in expected.items() if rows is None]
+        if loading_sources:
+            yield query, f"answered while sources={loading_sources} were loading"
+            continue
+        expected_rows = Counter((source, *row) for source, rows in expected.items() for row in rows)
+        actual_rows = Counter(map(tuple, query["rows"]))
+        yield (
+            query,
+            expected_rows != actual_rows
+            and (
+                f"missing_rows={list(expected_rows - actual_rows)}, unexpected_rows={list(actual_rows - expected_rows)}"
+            ),
+        )
+
+
+def check_acknowledgements(history):
+    """saved_sequence and the watermark never decrease, and the watermark passes only saved transactions."""
+    highest = {source: (0, 0) for source in history.replays}
+    for event in history.events["saved"] + history.events["source_state"]:
+        replay, sequence, watermark = history.replays[event["source"]], event["saved_sequence"], event["watermark"]
+        if event["type"] == "saved":
+            highest_sequence, highest_watermark = highest[event["source"]]
+            yield (
+                event,
+                (sequence < highest_sequence or watermark < highest_watermark)
+                and (f"below the earlier saved_sequence={highest_sequence}, watermark={highest_watermark}"),
+            )
+            highest[event["source"]] = max(sequence, highest_sequence), max(watermark, highest_watermark)
+        yield (
+            event,
+            not replay.get_sequence(watermark) <= sequence <= len(replay.commit_timestamps)
+            and (f"passed_sequence={replay.get_sequence(watermark)}, sent_count={len(replay.commit_timestamps)}"),
+        )
+
+
+def check_durability(history):
+    """After a crash of all nodes and senders, and before any redelivery, everything acknowledged is readable."""
+    for state in history.events["source_state"]:
+        earlier = [
+            event
+            for event in history.events["saved"]
+            if event["source"] == state["source"] and event["time"] < state["time"]
+        ]
+        for name in ["saved_sequence", "watermark"]:
+            acknowledged = max(event[name] for event in earlier)
+            yield state, state[name] < acknowledged and f"lost the acknowledged {name}={acknowledged}"
+    for query in history.events["query"]:
+        if query["role"] == "saved_state":
+            yield query, query["sqlstate"] and "saved data is unreadable"
+
+
+def check_exactly_once(history):
+    """At the end, every transaction is saved, and redelivery has caused no anomaly."""
+    for source, state in {state["source"]: state for state in history.events["source_state"]}.items():
+        replay = history.replays[source]
+        expected = len(replay.commit_timestamps), replay.anomaly_count
+        yield (
+            state,
+            (state["saved_sequence"], state["anomaly_count"]) != expected
+            and f"expected sequence and anomalies={expected}",
+        )
+
+
+def check_snapshot_report(history):
+    """Each result reports one snapshot, in a notice and a parameter status, before its first row."""
+    for query in history.answers:
+        is_reported = query["notice_snapshot"] and query["notice_snapshot"] == query["parameter_snapshot"]
+        yield query, not is_reported and "the snapshot is missing or ambiguous"
+
+
+def check_staleness_limit(history):
+    """An answered query was sent within max_staleness of its snapshot. A refusal names the limit and a source."""
+    for query in history.events["query"]:
+        limit = get_staleness_limit(query)
+        if query["sqlstate"] == "72000":
+            is_explained = (
+                limit
+                and f"{limit // 1_000}" in query["message"]
+                and re.search("|".join(history.replays), query["message"])
+            )
+            yield query, not is_explained and f"the refusal does not match limit={limit}"
+        elif limit and not query["sqlstate"] and query["notice_snapshot"]:
+            lag = query["send_time"] - get_snapshot(query)
+            yield query, lag > limit and f"answered with lag={lag} above limit={limit}"
+
+
+def check_snapshot_order(history):
+    """Snapshots never decrease on a connection with the same sources, and honor min_snapshot_timestamp."""
+    previous_snapshots = {}
+    for query in history.snapshot_answers:
+        key, snapshot = (query["connection"], history.get_sources(query)), get_snapshot(query)
+        lowest = max(previous_snapshots.get(key, 0), query["settings"].get("min_snapshot_timestamp") or 0)
+        yield query, snapshot < lowest and f"snapshot={snapshot} is below lowest={lowest}"
+        previous_snapshots[key] = snapshot
+
+
+def check_repeatable_read(history):
+    """A REPEATABLE READ transaction and its cursors keep one snapshot."""
+    first_snapshots = {}
+    for query in history.snapshot_answers:
+        if query["transaction"]:
+            first_snapshot = first_snapshots.setdefault(
+                (query["connection"], query["transaction"]), get_snapshot(query)
+            )
+            yield (
+                query,
+                get_snapshot(query) != first_snapshot and f"the transaction began with snapshot={first_snapshot}",
+            )
+
+
+def check_ingest_exits(history):
+    """ingest follows every failover, refuses a bad transaction with its cause, and exits 0 at the end of its input."""
+    for event in history.events["ingest_exit"]:
+        cause, exit_code = event["cause"], event["exit_code"]
+        if cause in EXPECTED_INGEST_MESSAGES:
+            is_expected = exit_code > 0 and re.search(EXPECTED_INGEST_MESSAGES[cause], event["stderr"], re.DOTALL)
+        else:
+            is_expected = (cause, exit_code) in [("killed", -9), ("end_of_input", 0)]
+        yield event, not is_expected and "unexpected exit"
+
+
+def get_allowed_sqlstates(history, event):
+    """Follows "These failures end the query" in docs/query-execution.md."""
+    allowed, phase_names = {"72000"}, set(history.get_phase_names(event))
+    if any(
+        outage["node"] == event["node"] and not outage["is_pause"]
+        for outage in history.get_outages(event["connect_time"], event["time"])
+    ):
+        allowed |= {CONNECTION_LOST, "57P01"}
+    failed_nodes = {outage["node"] for outage in history.get_outages(get_start_time(event), event["time"])}
+    if len(failed_nodes) > 1 or event["node"] in failed_nodes:
+        allowed |= {"55000", "40001", "57014", "57P01"}
+    if "initial_load" in phase_names or event["role"] == "staged":
+        allowed.add("55000")
+    if "reload_table" in phase_names and 'load of table "tag"' in event["message"]:
+        allowed.add("55000")
+    if event.get("transaction") and any(
+        phase["name"] == "add_node" and phase["start_time"] < event["time"] for phase in history.events["phase"]
+    ):
+        allowed.add("40001")  # The replicas that held the pin have moved.
+    if event["role"] == "corruption":
+        allowed.add("XX001")
+    return allowed
+
+
+def check_errors(history):
+    """Each error has a documented cause. In particular, the failure of one node other than the gateway causes none."""
+    for event in history.events["query"] + history.events["utility_error"]:
+        if event["sqlstate"]:
+            yield event, event["sqlstate"] not in get_allowed_sqlstates(history, event) and "unexpected error"
+
+
+def check_memory_bound(history):
+    """A node's anonymous memory stays within --memory."""
+    bound = history.events["start"][0]["memory_bytes"]
+    for event in history.events["memory"]:
+        yield event, event["anonymous_bytes"] > bound and f"above memory_bytes={bound}"
+
+
+def get_percentile(values, fraction):
+    return sorted(values)[int(fraction * len(values))]
+
+
+def measure_healthy_lag(history):
+    """Returns each healthy probe's lag at its send time, and the part of it in which the generator sent nothing."""
+    lags, generator_lags = [], []
+    for query in history.snapshot_answers:
+        if query["role"] == "probe" and history.get_phase_names(query) == ["healthy"]:
+            send_time = query["send_time"]
+            lags.append(send_time - get_snapshot(query))
+            heartbeats = [history.replays[source].heartbeat_timestamps for source in history.permanent_sources]
+            generator_lags.append(
+                send_time - min(times[bisect.bisect_right(times, send_time) - 1] for times in heartbeats)
+            )
+    return lags, generator_lags
+
+
+def check_healthy_lag(history):
+    """The p99 lag is under 50 ms while healthy."""
+    lags, _ = measure_healthy_lag(history)
+    if lags:
+        lag = get_percentile(lags, 0.99)
+        yield history.events["start"][0], lag >= LAG_LIMIT_MICROSECONDS and f"p99 lag={lag} microseconds"
+
+
+def check_coverage(history):
+    """The run recovered from every fault, and had rewrites, index runs, a corrupt read and answers to each query."""
+    start = history.events["start"][0]
+    yield (history.events["aborted"] or [start])[0], not history.events["end"] and "the run did not complete"
+    for name in ["rewrite_count", "file_count", "index_bytes"]:
+        yield start, not any(event[name] for event in history.events["statistics"]) and f"{name} stayed 0"
+    yield (
+        start,
+        all(query["sqlstate"] != "XX001" for query in history.events["query"]) and "no query read a corrupt block",
+    )
+    unanswered = set(QUERIES) - {query["name"] for query in history.answers}
+    yield start, unanswered and f"no answer to queries={sorted(unanswered)}"
+
+
+CHECKS = [
+    check_exact_prefix,
+    check_acknowledgements,
+    check_durability,
+    check_exactly_once,
+    check_snapshot_report,
+    check_staleness_limit,
+    check_snapshot_order,
+    check_repeatable_read,
+    check_ingest_exits,
+    check_errors,
+    check_memory_bound,
+    check_healthy_lag,
+    check_coverage,
+]

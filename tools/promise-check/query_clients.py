@@ -1,0 +1,162 @@
+"""SQL clients that record each query with its settings, send time, snapshot, rows and error."""
+
+import json
+import random
+import threading
+import time
+import uuid
+
+from event_log import EventLog, get_time
+from queries import QUERIES, ExportSummary
+from sql_connection import SqlConnection
+
+STATEMENT_TIMEOUT = "30s"
+CONNECTION_LIFETIME_SECONDS = 45
+CURSOR_FETCH_COUNT = 100
+
+
+class RecordedSession(SqlConnection):
+    def __init__(self, events, node, role):
+        super().__init__(node["sql_port"])
+        self.events = events
+        self.identity = {
+            "connection": uuid.uuid4().hex[:12],
+            "node": node["id"],
+            "role": role,
+            "connect_time": get_time(),
+        }
+        self.settings = {}
+        self.transaction = None  # The start time of the open transaction.
+        self.change_settings(statement_timeout=STATEMENT_TIMEOUT)
+
+    def execute_utility(self, sql):
+        reply = self.execute_sql(sql)
+        if reply.sqlstate:
+            self.events.append_event(
+                "utility_error", **self.identity, sql=sql, sqlstate=reply.sqlstate, message=reply.message
+            )
+            self.close()
+
+    def change_settings(self, **settings):
+        changed = {name: value for name, value in settings.items() if self.settings.get(name) != value}
+        if changed:
+            self.execute_utility(";".join(f"SET {name} = '{value}'" for name, value in changed.items()))
+            self.settings.update(changed)
+
+    def record_reply(self, name, parameter, send_time, reply, **fields):
+        self.events.append_event(
+            "query",
+            **self.identity,
+            name=name,
+            parameter=parameter,
+            send_time=send_time,
+            settings=self.settings,
+            transaction=self.transaction,
+            **vars(reply),
+            **fields,
+        )
+        return reply
+
+    def run_query(self, name, parameter=None, staleness_hint=None):
+        query = QUERIES[name]
+        hint = f"/*+ max_staleness({staleness_hint}) */ " if staleness_hint else ""
+        send_time = get_time()
+        reply = self.execute_sql(hint + query.sql.format(parameter=parameter))
+        if query.is_export:
+            summary = ExportSummary()
+            summary.add_rows(reply.rows)
+            reply.rows = summary.get_rows()
+        return self.record_reply(name, parameter, send_time, reply, staleness_hint=staleness_hint)
+
+    def run_cursor(self, name, fetch_size, fetch_interval_seconds, stop_event):
+        send_time = get_time()
+        summary = ExportSummary()
+        reply = fetched = self.execute_sql(f"DECLARE export CURSOR FOR {QUERIES[name].sql}")
+        while not fetched.sqlstate:
+            fetched = self.execute_sql(f"FETCH {fetch_size} FROM export")
+            summary.add_rows(fetched.rows)
+            if len(fetched.rows) < fetch_size:
+                break
+            stop_event.wait(fetch_interval_seconds)
+        reply.rows, reply.sqlstate, reply.message = summary.get_rows(), fetched.sqlstate, fetched.message
+        return self.record_reply(name, None, send_time, reply, staleness_hint=None)
+
+
+class QueryClient:
+    """Repeats one role's step on one node, and reconnects after a failure."""
+
+    def __init__(self, role, index, options, events, stop_event):
+        self.role, self.index, self.options, self.events, self.stop_event = role, index, options, events, stop_event
+        self.random = random.Random(f"{options.seed}/{role}/{index}")
+
+    def run_loop(self):
+        run_step = getattr(self, f"run_{self.role}_step")
+        while not self.stop_event.wait(0.05):
+            nodes = json.loads((self.options.record_directory / "nodes.json").read_text())
+            try:
+                session = RecordedSession(self.events, nodes[self.index % len(nodes)], self.role)
+            except OSError:
+                continue
+            with session:
+                deadline = time.monotonic() + CONNECTION_LIFETIME_SECONDS
+                while session.is_open and time.monotonic() < deadline and not self.stop_event.is_set():
+                    time.sleep(run_step(session) * 2 * self.random.random())
+
+    # Each step returns the mean number of seconds until the next.
+
+    def run_probe_step(self, session):
+        session.run_query("counters")
+        return 0.02
+
+    def run_dashboard_step(self, session):
+        choose = self.random.choice
+        session.change_settings(
+            max_staleness=choose(["10ms", "50ms", "50ms", "500ms"]), staleness_wait=choose(["0", "0", "100ms"])
+        )
+        name = choose(["counters", "status_totals", "stuck_count", "lookup", "lookup"])
+        parameter = self.random.randrange(self.options.rows // 2) if name == "lookup" else choose([3, 7])
+        session.run_query(name, parameter, choose([None, None, "20ms"]))
+        return 0.04
+
+    def run_analyst_step(self, session):
+        choose, sources = self.random.choice, self.options.source_names
+        session.change_settings(
+            aggregate_cache=choose(["on", "off"]),
+            snapshot_sources=choose(["", "", choose(sources)]),
+            min_snapshot_timestamp=choose(["", "", get_time()]),
+        )
+        session.change_settings(
+            excluded_sources="" if session.settings["snapshot_sources"] else choose(["", sources[0]])
+        )
+        session.run_query(choose(["all_tables", "all_tables", "join", "status_totals"]))
+        return 0.3
+
+    def run_transaction_step(self, session):
+        """Keeps one snapshot for up to 30 s, while a slow cursor reads every account."""
+        session.execute_utility("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        session.transaction = get_time()
+        fetch_size, interval = self.options.rows // CURSOR_FETCH_COUNT, self.random.choice([0.05, 0.15, 0.3])
+        steps = [
+            lambda: session.run_query("status_totals"),
+            lambda: session.run_cursor("account_export", fetch_size, interval, self.stop_event),
+            *[
+                lambda name=name: session.run_query(name)
+                for name in ["status_totals", "join", "all_tables", "tag_export"]
+            ],
+        ]
+        for step in steps:
+            if step().sqlstate:
+                break
+        session.transaction = None
+        session.execute_utility("ROLLBACK")
+        return 0.2
+
+
+def run_clients(roles, client_count, options, stop_event):
+    events = EventLog(options.record_directory, "-".join(roles))
+    clients = [QueryClient(role, index, options, events, stop_event) for role in roles for index in range(client_count)]
+    threads = [threading.Thread(target=client.run_loop, daemon=True) for client in clients]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()

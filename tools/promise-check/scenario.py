@@ -1,0 +1,309 @@
+"""The steps of a run. Each fault is a method, and is followed by a wait for fresh answers from every node."""
+
+import os
+import random
+import shutil
+import signal
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+from change_generator import SCHEMA, TEMPORARY_SOURCE
+from event_log import get_time
+from local_cluster import has_exited, is_ready, read_anonymous_bytes, wait_until
+from query_clients import RecordedSession
+from sql_connection import SqlConnection
+
+FAULTS = [
+    "alter_table",
+    "kill_leader",
+    "pause_leader",
+    "empty_disk",
+    "fail_transactions",
+    "kill_all",
+    "reload_table",
+    "old_disk",
+    "kill_in_large_transaction",
+    "stop_source",
+    "corrupt_log",
+    "restart_gracefully",
+    "kill_leader_and_sender",
+    "kill_two_nodes",
+    "pause_two_nodes",
+    "add_and_drop_source",
+    "add_node",
+    "alter_table",
+    "kill_leader",
+    "kill_all_with_old_disk",
+]
+LARGE_TRANSACTION_CHANGE_COUNT = 150_000
+
+
+def invert_bytes(path, offset, byte_count=16):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        inverted = bytes(value ^ 0xFF for value in file.read(byte_count))
+        file.seek(offset)
+        file.write(inverted)
+
+
+class Scenario:
+    def __init__(self, options, cluster, events, command_pipes):
+        self.options, self.cluster, self.events, self.command_pipes = options, cluster, events, command_pipes
+        self.sources = options.source_names
+        self.random = random.Random(options.seed)
+        self.has_priority_column = False
+
+    def start_sender(self, source):
+        self.command_pipes[source].send(None)
+
+    def call_sender(self, source, method_name, *arguments):
+        self.command_pipes[source].send((method_name, arguments))
+        return self.command_pipes[source].recv()
+
+    def open_session(self, role, node=None):
+        return RecordedSession(self.events, node or self.random.choice(self.cluster.nodes), role)
+
+    def fetch_rows(self, sql):
+        with SqlConnection(self.random.choice(self.cluster.nodes)["sql_port"]) as connection:
+            return connection.fetch_rows(sql)
+
+    def create_schema(self):
+        self.fetch_rows(SCHEMA + "".join(f"; CREATE SOURCE {source}" for source in self.sources))
+
+    def choose_leader(self):
+        """Returns a source and the node that leads it."""
+        source = self.random.choice(self.sources)
+        sql = f"SELECT leader_node_id FROM system.sources WHERE name = '{source}' AND leader_node_id IS NOT NULL"
+        rows = []
+        wait_until(lambda: rows.extend(self.fetch_rows(sql)) or rows, f"leader of source={source}")
+        self.events.append_event("target", source=source, node=int(rows[0][0]))
+        return source, self.cluster.nodes[int(rows[0][0]) - 1]
+
+    @contextmanager
+    def record_phase(self, name):
+        print(time.strftime("%T"), name, flush=True)
+        start_time = get_time()
+        try:
+            yield
+        finally:
+            self.events.append_event("phase", name=name, start_time=start_time)
+
+    def wait_for_recovery(self):
+        def is_recovered(node):
+            if has_exited(node):
+                raise RuntimeError(f"node={node['id']} exited by itself; see {node['log_file']}")
+            with self.open_session("recovery", node) as session:
+                return is_ready(node) and not session.run_query("stuck_count", 7, "200ms").sqlstate
+
+        for node in self.cluster.nodes:
+            wait_until(lambda: is_recovered(node), f"fresh answer from node={node['id']}")
+        self.events.append_event("recovered")
+
+    def record_statistics(self):
+        sql = "SELECT sum(rewrite_count), sum(file_count), sum(index_bytes) FROM system.tables"
+        rewrite_count, file_count, index_bytes = (int(value or 0) for value in self.fetch_rows(sql)[0])
+        self.events.append_event(
+            "statistics", rewrite_count=rewrite_count, file_count=file_count, index_bytes=index_bytes
+        )
+
+    def record_memory(self):
+        for node in self.cluster.nodes:
+            self.events.append_event("memory", node=node["id"], anonymous_bytes=read_anonymous_bytes(node) or 0)
+
+    def read_saved_state(self, watermarks):
+        """Reads each source at its acknowledged watermark, while no sender runs that could redeliver lost data."""
+        for node in self.cluster.nodes:
+            wait_until(lambda: is_ready(node), f"readiness of node={node['id']}")
+        for source, watermark in watermarks.items():
+            with self.open_session("saved_state") as session:
+                session.change_settings(snapshot_sources=source, min_snapshot_timestamp=watermark)
+                for name in ["counters", "account_export", "tag_export"]:
+                    session.run_query(name)
+        sql = "SELECT name, saved_sequence, watermark_micros, anomaly_count FROM system.sources"
+        for source, *values in self.fetch_rows(sql):
+            saved_sequence, watermark, anomaly_count = map(int, values)
+            self.events.append_event(
+                "source_state",
+                source=source,
+                saved_sequence=saved_sequence,
+                watermark=watermark,
+                anomaly_count=anomaly_count,
+            )
+
+    def get_backup_directory(self, node):
+        return self.options.record_directory / f"backup-{node['id']}"
+
+    def back_up_disks(self):
+        for node in self.cluster.nodes:
+            if not self.get_backup_directory(node).exists():
+                with self.pause_nodes([node]):
+                    shutil.copytree(node["data_directory"], self.get_backup_directory(node))
+                self.wait_for_recovery()
+
+    def restore_disk(self, node):
+        shutil.rmtree(node["data_directory"])
+        shutil.copytree(self.get_backup_directory(node), node["data_directory"])
+
+    @contextmanager
+    def pause_nodes(self, nodes):
+        try:
+            for node in nodes:
+                self.events.append_event("outage", node=node["id"], is_pause=True)
+                os.kill(node["pid"], signal.SIGSTOP)
+            yield
+        finally:
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+
+    @contextmanager
+    def restart_nodes(self, nodes, signal_number=signal.SIGKILL):
+        for node in nodes:
+            self.events.append_event("outage", node=node["id"], is_pause=False)
+        self.cluster.stop_nodes(nodes, signal_number)
+        yield
+        self.cluster.start_nodes()
+
+    def kill_leader(self):
+        with self.restart_nodes([self.choose_leader()[1]]):
+            time.sleep(2)
+
+    def pause_leader(self):
+        with self.pause_nodes([self.choose_leader()[1]]):
+            time.sleep(4)
+
+    def kill_two_nodes(self):
+        with self.restart_nodes(self.random.sample(self.cluster.nodes, 2)):
+            time.sleep(1)
+
+    def pause_two_nodes(self):
+        with self.pause_nodes(self.random.sample(self.cluster.nodes, 2)):
+            time.sleep(3)
+
+    def empty_disk(self):
+        node = self.choose_leader()[1]
+        with self.restart_nodes([node]):
+            shutil.rmtree(node["data_directory"])
+            os.mkdir(node["data_directory"])
+
+    def old_disk(self):
+        node = self.choose_leader()[1]
+        with self.restart_nodes([node]):
+            self.restore_disk(node)
+
+    def corrupt_log(self):
+        node = self.choose_leader()[1]
+        with self.restart_nodes([node]):
+            for path in Path(node["data_directory"]).rglob("*.wal"):
+                for _ in range(20):
+                    invert_bytes(path, self.random.randrange(path.stat().st_size + 1))
+
+    def restart_gracefully(self):
+        for node in list(self.cluster.nodes):
+            with self.restart_nodes([node], signal.SIGTERM):
+                pass
+            self.wait_for_recovery()
+
+    def kill_all(self, old_disk_node=None):
+        with self.restart_nodes(self.cluster.nodes):
+            watermarks = {source: self.call_sender(source, "kill_ingest") for source in self.sources}
+            if old_disk_node:
+                self.restore_disk(old_disk_node)
+        self.read_saved_state(watermarks)
+        for source in self.sources:
+            self.call_sender(source, "start_ingest", self.random.choice([0, 3_000]))
+
+    def kill_all_with_old_disk(self):
+        self.kill_all(self.choose_leader()[1])
+
+    def kill_leader_and_sender(self):
+        source, node = self.choose_leader()
+        with self.restart_nodes([node]):
+            self.call_sender(source, "kill_ingest")
+            self.call_sender(source, "start_ingest", 3_000)
+
+    def kill_in_large_transaction(self):
+        source, node = self.choose_leader()
+        self.call_sender(source, "call_generator", "queue_large_transaction", LARGE_TRANSACTION_CHANGE_COUNT)
+        time.sleep(0.15 + 0.2 * self.random.random())
+        with self.restart_nodes([node]):
+            time.sleep(1)
+
+    def fail_transactions(self):
+        for cause in ["killed", "incomplete_input", "invalid_value", "sequence_gap"]:
+            self.call_sender(self.random.choice(self.sources), "send_failing_transaction", cause)
+            self.wait_for_recovery()
+
+    def stop_source(self):
+        """Stops the source that some analysts exclude, and kills a node while the snapshot cannot advance."""
+        self.call_sender(self.sources[0], "kill_ingest")
+        time.sleep(5)
+        self.kill_leader()
+        self.call_sender(self.sources[0], "start_ingest", 10_000)
+
+    def reload_table(self):
+        self.call_sender(self.sources[0], "call_generator", "queue_tag_truncate")
+        for source in self.sources[1:]:
+            self.call_sender(source, "call_generator", "queue_tag_reload")
+            with self.open_session("reload") as session:
+                for _ in range(20):
+                    session.run_query("all_tables")
+                    time.sleep(0.02)
+        time.sleep(1)
+
+    def alter_table(self):
+        if not self.has_priority_column:
+            self.fetch_rows("ALTER TABLE account ADD COLUMN priority integer DEFAULT 5")
+            self.has_priority_column = True
+            for source in self.sources:
+                self.call_sender(source, "enable_priority_column")
+            self.fetch_rows("ALTER TABLE account ALTER COLUMN revision TYPE bigint")
+        for default_value in self.random.sample(range(1_000), 3):
+            self.fetch_rows(f"ALTER TABLE account ADD COLUMN added integer DEFAULT {default_value}")
+            time.sleep(0.3)
+            self.fetch_rows("ALTER TABLE account RENAME COLUMN added TO renamed")
+            with self.open_session("definition") as session:
+                session.run_query("added_column_count", default_value)
+                session.run_query("priority_total")
+            self.fetch_rows("ALTER TABLE account DROP COLUMN renamed")
+
+    def add_and_drop_source(self):
+        def change_source(event_type, sql):
+            start_time = get_time()
+            self.fetch_rows(sql)
+            self.events.append_event(event_type, start_time=start_time)
+
+        def is_loaded():
+            with self.open_session("staged") as session:
+                session.change_settings(snapshot_sources=TEMPORARY_SOURCE)
+                return not session.run_query("all_tables", staleness_hint="200ms").sqlstate
+
+        self.fetch_rows(f"CREATE SOURCE {TEMPORARY_SOURCE} WITH (staged = true)")
+        self.start_sender(TEMPORARY_SOURCE)
+        wait_until(is_loaded, f"load of source={TEMPORARY_SOURCE}")
+        change_source("source_activated", f"ALTER SOURCE {TEMPORARY_SOURCE} ACTIVATE")
+        time.sleep(2)
+        self.call_sender(TEMPORARY_SOURCE, "finish_input")
+        self.fetch_rows(f"ALTER SOURCE {TEMPORARY_SOURCE} FINISH")
+        self.wait_for_recovery()
+        self.kill_leader()
+        self.wait_for_recovery()
+        change_source("source_dropped", f"DROP SOURCE {TEMPORARY_SOURCE}")
+
+    def add_node(self):
+        self.cluster.start_nodes(len(self.cluster.nodes) + 1)
+        time.sleep(8)
+        self.back_up_disks()
+
+    def corrupt_data_files(self):
+        """Damages the only copy of each large data file, so it is the last step.
+
+        The damage is after the key column. A damaged key can stop the restore, and then no query reads the file.
+        """
+        with self.restart_nodes(self.cluster.nodes, signal.SIGTERM):
+            for path in (self.cluster.directory / "objects").rglob("*"):
+                if path.suffix in (".flush", ".rewrite") and path.stat().st_size > 1 << 20:
+                    invert_bytes(path, int(path.stat().st_size * self.random.uniform(0.5, 0.9)))
+        with self.open_session("corruption") as session:
+            for name in ["status_totals", "account_export"]:
+                session.run_query(name)

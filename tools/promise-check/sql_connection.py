@@ -1,0 +1,108 @@
+"""A client of PostgreSQL's simple query protocol. Unlike a driver, it exposes the order of notices and rows."""
+
+import socket
+import struct
+from dataclasses import dataclass, field
+
+CONNECTION_LOST = "connection_lost"
+CLIENT_TIMEOUT = "client_timeout"
+SOCKET_TIMEOUT_SECONDS = 90
+PROTOCOL_VERSION = 3 << 16
+
+
+@dataclass
+class Reply:
+    rows: list = field(default_factory=list)
+    notice_snapshot: str | None = None  # Both snapshots are those reported before the first row.
+    parameter_snapshot: str | None = None
+    sqlstate: str | None = None
+    message: str | None = None
+
+
+def parse_fields(payload):
+    return {part[:1].decode(): part[1:].decode() for part in payload.split(b"\0") if part}
+
+
+def parse_row(payload):
+    values, offset = [], 2
+    while offset < len(payload):
+        length = int.from_bytes(payload[offset : offset + 4], "big", signed=True)
+        offset += 4
+        if length < 0:
+            values.append(None)
+        else:
+            values.append(payload[offset : offset + length].decode())
+            offset += length
+    return values
+
+
+class SqlConnection:
+    def __init__(self, port):
+        self.socket = socket.create_connection(("127.0.0.1", port), timeout=SOCKET_TIMEOUT_SECONDS)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.input = self.socket.makefile("rb", 1 << 16)
+        self.parameter_snapshot = None
+        self.is_open = True
+        parameters = b"user\0livemirror\0database\0livemirror\0\0"
+        reply = self.exchange_messages(struct.pack("!ii", len(parameters) + 8, PROTOCOL_VERSION) + parameters)
+        if reply.sqlstate:
+            self.close()
+            raise ConnectionError(f"login on port={port} failed: {reply.message}")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def close(self):
+        self.is_open = False
+        self.input.close()
+        self.socket.close()
+
+    def execute_sql(self, sql):
+        if not self.is_open:
+            return Reply(sqlstate=CONNECTION_LOST, message="the connection is closed")
+        body = sql.encode() + b"\0"
+        return self.exchange_messages(b"Q" + struct.pack("!i", len(body) + 4) + body)
+
+    def fetch_rows(self, sql):
+        reply = self.execute_sql(sql)
+        if reply.sqlstate:
+            raise RuntimeError(f"sql={sql!r} failed with sqlstate={reply.sqlstate}: {reply.message}")
+        return reply.rows
+
+    def read_bytes(self, byte_count):
+        data = self.input.read(byte_count)
+        if len(data) < byte_count:
+            raise ConnectionError("the server closed the connection")
+        return data
+
+    def exchange_messages(self, request):
+        reply = Reply(parameter_snapshot=self.parameter_snapshot)
+        try:
+            self.socket.sendall(request)
+            while True:
+                tag, length = struct.unpack("!ci", self.read_bytes(5))
+                payload = self.read_bytes(length - 4)
+                if tag == b"D":
+                    reply.rows.append(parse_row(payload))
+                elif tag == b"Z":
+                    return reply
+                elif tag == b"E":
+                    fields = parse_fields(payload)
+                    reply.sqlstate, reply.message = fields["C"], fields["M"]
+                elif tag == b"N" and not reply.rows:
+                    name, _, value = parse_fields(payload)["M"].partition("=")
+                    if name == "snapshot_timestamp":
+                        reply.notice_snapshot = value
+                elif tag == b"S" and payload.startswith(b"snapshot_timestamp\0"):
+                    self.parameter_snapshot = payload.split(b"\0")[1].decode()
+                    if not reply.rows:
+                        reply.parameter_snapshot = self.parameter_snapshot
+        except OSError as error:
+            self.close()
+            if not reply.sqlstate:
+                reply.sqlstate = CLIENT_TIMEOUT if isinstance(error, TimeoutError) else CONNECTION_LOST
+                reply.message = str(error)
+            return reply
