@@ -10,6 +10,9 @@ import io.livemirror.objectstore.DirectoryObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +76,23 @@ class DefinitionTest extends ServerTestBase {
         client.queryRows(
                 "ALTER TABLE parcel ADD length integer DEFAULT 7; ALTER TABLE parcel ALTER length TYPE numeric(12,2); ALTER TABLE parcel ALTER length TYPE numeric");
         assertThat(client.queryRows("SELECT adbin FROM pg_attrdef")).containsExactly("7.00");
+    }
+
+    @Test
+    void simpleQueryIsPlannedAgainAfterConcurrentAlterTable() throws Exception {
+        try (WireClient other = server.connect();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> alterations = executor.submit(() -> {
+                for (int index = 0; index < 100; index++) {
+                    other.queryRows("ALTER TABLE parcel ADD extra_%d integer".formatted(index));
+                }
+                return null;
+            });
+            while (!alterations.isDone()) {
+                assertThat(client.queryRows("SELECT * FROM parcel")).isEmpty();
+            }
+            alterations.get();
+        }
     }
 
     @Test

@@ -70,6 +70,7 @@ final class TestServer implements AutoCloseable {
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(directory.resolve("spill"), MEMORY_BYTES, 4),
                 transport,
+                catalogService::getCatalog,
                 host.getWatermarks(),
                 host));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);

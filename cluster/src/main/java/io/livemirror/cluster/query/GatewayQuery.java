@@ -102,10 +102,19 @@ final class GatewayQuery {
     private @Nullable PlanStatistics executeAtNewSnapshot(SnapshotRegistry.@Nullable Transaction transaction) {
         List<SourceDefinition> sources = SnapshotChooser.selectSources(request.catalog(), request.snapshotOptions());
         for (int attempt = 1; ; attempt++) {
-            // The wait for a snapshot can be long, so it comes first and holds no permit.
-            long timestampMicros = services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task);
-            if (waitForAdmission()) {
-                timestampMicros = services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task);
+            long timestampMicros;
+            try {
+                timestampMicros = chooseTimestamp(sources);
+            } catch (LivemirrorException e) {
+                // A query that names a dropped source must fail; any other continues as if it had begun after the drop.
+                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
+                        || !request.snapshotOptions().sourceNames().isEmpty()) {
+                    throw e;
+                }
+                sources = sources.stream()
+                        .filter(source -> !services.node.isDropped(source))
+                        .toList();
+                continue;
             }
             QuerySnapshot snapshot = services.snapshots.createSnapshot(timestampMicros, sources);
             try {
@@ -120,13 +129,22 @@ final class GatewayQuery {
                 if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
                     throw e;
                 }
-                if (result.hasOutput() || attempt == MAX_SNAPSHOT_ATTEMPTS) {
+                if (result.hasOutput() || attempt >= MAX_SNAPSHOT_ATTEMPTS) {
                     throw services.chooser.explainRefusal(sources, timestampMicros, e);
                 }
             } finally {
                 services.snapshots.releaseSnapshot(snapshot);
             }
         }
+    }
+
+    /** The wait for a snapshot can be long, so it comes before admission and holds no permit. */
+    private long chooseTimestamp(List<SourceDefinition> sources) {
+        services.node.checkNotDropped(sources);
+        long timestampMicros = services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task);
+        return waitForAdmission()
+                ? services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task)
+                : timestampMicros;
     }
 
     /** Returns whether the query had to wait. */

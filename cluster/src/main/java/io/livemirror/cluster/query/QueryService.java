@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.core.error.LivemirrorException;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,11 +40,16 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             Thread.ofPlatform().name("query-timer").daemon().factory());
 
     private QueryService(
-            QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
+            QueryServiceOptions options,
+            Transport transport,
+            Supplier<Catalog> newestCatalog,
+            ClusterWatermarks watermarks,
+            ServingStores stores) {
         MemoryPool memory = new MemoryPool(options.memoryBytes());
         node = new QueryNode(
                 options,
                 transport,
+                newestCatalog,
                 watermarks,
                 new QueryScheduler(options.threadCount(), memory),
                 memory,
@@ -50,10 +57,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new FragmentCodec(),
                 new RejoiningNodes(Clock.SYSTEM));
         services = new GatewayQuery.Services(
-                node,
-                new RemoteFragments(node),
-                new SnapshotChooser(watermarks, Clock.SYSTEM),
-                new SnapshotRegistry(node));
+                node, new RemoteFragments(node), new SnapshotChooser(node, Clock.SYSTEM), new SnapshotRegistry(node));
         worker = new FragmentWorker(node);
         freshAdmission = new AdmissionQueue(options.maxRunningQueries());
         defaultAdmission = new AdmissionQueue(options.maxRunningQueries());
@@ -61,8 +65,12 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     /** Starts the service and makes it the receiver of {@link Channel#QUERY}. */
     public static QueryService start(
-            QueryServiceOptions options, Transport transport, ClusterWatermarks watermarks, ServingStores stores) {
-        QueryService service = new QueryService(options, transport, watermarks, stores);
+            QueryServiceOptions options,
+            Transport transport,
+            Supplier<Catalog> newestCatalog,
+            ClusterWatermarks watermarks,
+            ServingStores stores) {
+        QueryService service = new QueryService(options, transport, newestCatalog, watermarks, stores);
         transport.register(Channel.QUERY, service.new Receiver());
         var _ = service.timer.scheduleWithFixedDelay(service::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         return service;

@@ -26,6 +26,7 @@ final class ReplicaChooser {
     /** How long a query waits for a warm replica to apply the snapshot, if one that is warming up already has. */
     private static final long WARM_REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private final QueryNode node;
     private final ClusterWatermarks watermarks;
     private final RejoiningNodes rejoiningNodes;
     private final long timestampMicros;
@@ -36,6 +37,7 @@ final class ReplicaChooser {
     private record Replica(int sourceId, int nodeId) {}
 
     ReplicaChooser(QueryNode node, long timestampMicros, QueryTask task) {
+        this.node = node;
         watermarks = node.watermarks();
         rejoiningNodes = node.rejoiningNodes();
         this.timestampMicros = timestampMicros;
@@ -52,6 +54,7 @@ final class ReplicaChooser {
             while (nodeId == NO_NODE
                     || (hasWarmerReplica(source, nodeId, view)
                             && System.nanoTime() - startNanos < WARM_REPLICA_TIMEOUT_NANOS)) {
+                node.checkNotDropped(List.of(source));
                 long remainingNanos = SnapshotChooser.REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
                 if (remainingNanos <= 0) {
                     throw new LivemirrorException(

@@ -25,16 +25,18 @@ final class SnapshotChooser {
     private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_TRACKED_SOURCE_SETS = 4096;
 
+    private final QueryNode node;
     private final ClusterWatermarks watermarks;
     private final Clock clock;
     /** The highest timestamp chosen for each set of source ids, in order of use. */
     private final LinkedHashMap<List<Integer>, Long> previousTimestamps = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Why there is no acceptable snapshot yet, and how long after its start the query stops waiting for one. */
-    private record Obstacle(SqlState state, String message, long timeoutNanos) {}
+    private record UnmetCondition(SqlState state, String message, long timeoutNanos) {}
 
-    SnapshotChooser(ClusterWatermarks watermarks, Clock clock) {
-        this.watermarks = watermarks;
+    SnapshotChooser(QueryNode node, Clock clock) {
+        this.node = node;
+        watermarks = node.watermarks();
         this.clock = clock;
     }
 
@@ -77,17 +79,18 @@ final class SnapshotChooser {
         WatermarkView view = watermarks.getView();
         while (true) {
             long timestampMicros = Math.max(findMinimumWatermark(sources, view), getPreviousTimestamp(sourceIds));
-            Obstacle obstacle = findUnreadySource(sources, timestampMicros, options, view);
-            if (obstacle == null) {
-                obstacle = findUnmetSetting(sources, timestampMicros, options, view);
+            UnmetCondition unmet = findUnreadySource(sources, timestampMicros, options, view);
+            if (unmet == null) {
+                unmet = findUnmetSetting(sources, timestampMicros, options, view);
             }
-            if (obstacle == null) {
+            if (unmet == null) {
                 recordTimestamp(sourceIds, timestampMicros);
                 return timestampMicros;
             }
-            long remainingNanos = obstacle.timeoutNanos - (clock.getMonotonicNanos() - startNanos);
+            node.checkNotDropped(sources);
+            long remainingNanos = unmet.timeoutNanos - (clock.getMonotonicNanos() - startNanos);
             if (remainingNanos <= 0) {
-                throw new LivemirrorException(obstacle.state, obstacle.message);
+                throw new LivemirrorException(unmet.state, unmet.message);
             }
             view = waitForAdvance(watermarks, view, remainingNanos, task);
         }
@@ -105,9 +108,9 @@ final class SnapshotChooser {
     }
 
     private void checkSettings(List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options) {
-        Obstacle obstacle = findUnmetSetting(sources, timestampMicros, options, watermarks.getView());
-        if (obstacle != null) {
-            throw new LivemirrorException(obstacle.state, obstacle.message);
+        UnmetCondition unmet = findUnmetSetting(sources, timestampMicros, options, watermarks.getView());
+        if (unmet != null) {
+            throw new LivemirrorException(unmet.state, unmet.message);
         }
     }
 
@@ -117,6 +120,7 @@ final class SnapshotChooser {
      */
     LivemirrorException explainRefusal(
             List<SourceDefinition> sources, long timestampMicros, LivemirrorException refusal) {
+        node.checkNotDropped(sources);
         WatermarkView view = watermarks.getView();
         return sources.stream()
                 .filter(source -> isBehindOthers(source, sources, timestampMicros, view))
@@ -146,7 +150,7 @@ final class SnapshotChooser {
                 : minimum;
     }
 
-    private static @Nullable Obstacle findUnreadySource(
+    private static @Nullable UnmetCondition findUnreadySource(
             List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
         for (SourceDefinition source : sources) {
             SourceWatermark watermark = view.findSource(source.id());
@@ -179,17 +183,17 @@ final class SnapshotChooser {
         return watermark == null ? SourceWatermark.NO_WATERMARK : watermark.watermarkMicros();
     }
 
-    private static Obstacle createUnready(SourceDefinition source, String problem, long timeoutNanos) {
-        return new Obstacle(
+    private static UnmetCondition createUnready(SourceDefinition source, String problem, long timeoutNanos) {
+        return new UnmetCondition(
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "source \"%s\" %s".formatted(source.name(), problem),
                 timeoutNanos);
     }
 
-    private static @Nullable Obstacle findUnmetSetting(
+    private static @Nullable UnmetCondition findUnmetSetting(
             List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
         if (timestampMicros < options.minTimestampMicros()) {
-            return new Obstacle(
+            return new UnmetCondition(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "the transaction's snapshot at %s is before min_snapshot_timestamp"
                             .formatted(QuerySnapshot.formatTimestamp(timestampMicros)),
@@ -212,7 +216,7 @@ final class SnapshotChooser {
             message.append("; clock skew: a source's clock is %s ahead of this node's"
                     .formatted(formatMillis(lag.clockSkewMicros())));
         }
-        return new Obstacle(
+        return new UnmetCondition(
                 SqlState.SNAPSHOT_TOO_OLD,
                 message.toString(),
                 TimeUnit.MICROSECONDS.toNanos(options.stalenessWaitMicros()));

@@ -157,6 +157,18 @@ final class SnapshotRulesTest extends QueryTestBase {
     }
 
     @Test
+    void restartsWithoutASourceThatIsDroppedWhileTheQueryWaitsForIt() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.network.dropMessages(message -> {
+            if (message.type() == MessageType.START) {
+                cluster.dropSource(2);
+            }
+            return false;
+        });
+        assertIdRange(startQuery(new Gather(SCAN, List.of("source_2"), false)), 0);
+    }
+
+    @Test
     void choosesNewSnapshotWhenEveryHorizonHasPassedTheFirst() {
         cluster.insertRows(1000, 10, 0);
         AtomicBoolean hasDiscarded = new AtomicBoolean();

@@ -93,12 +93,23 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
             QueryServiceOptions options =
                     new QueryServiceOptions(nodeDirectory.resolve("spill"), 1L << 30, 1L << 29, 3, maxRunningQueries);
             services.put(
-                    nodeId, QueryService.start(options, network.connectNode(nodeId), this, new FixedStores(stores)));
+                    nodeId,
+                    QueryService.start(
+                            options, network.connectNode(nodeId), this::getCatalog, this, new FixedStores(stores)));
         }
     }
 
     Catalog getCatalog() {
         return catalog.getCatalog();
+    }
+
+    void dropSource(int sourceId) {
+        catalog.removeObject(sourceId);
+        getServingNodeIds(sourceId)
+                .forEach(nodeId -> storesByNode.get(nodeId).computeIfPresent(sourceId, (_, store) -> {
+                    store.close();
+                    return null;
+                }));
     }
 
     void stageSource(int sourceId) {
@@ -201,6 +212,9 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
     private final class View implements WatermarkView {
         @Override
         public SourceWatermark findSource(int sourceId) {
+            if (!getCatalog().sources().containsKey(sourceId)) {
+                return null;
+            }
             List<SourceWatermark.Replica> replicas = getServingNodeIds(sourceId).stream()
                     .filter(nodeId -> !unreachableNodeIds.contains(nodeId))
                     .map(nodeId -> new SourceWatermark.Replica(

@@ -92,7 +92,18 @@ public final class Session implements AutoCloseable {
             state.receiver.onEmptyQuery();
         }
         for (int index = 0; index < statements.size(); index++) {
-            PreparedStatement statement = prepareParsed(statements.get(index), List.of());
+            StatementExecutor.Mode mode =
+                    new StatementExecutor.Mode(true, statements.size() > 1, index == statements.size() - 1);
+            executeScriptStatement(statements.get(index), maxRowCount, mode);
+        }
+        synchronize();
+    }
+
+    /** Prepares a query again if another session's DDL changes its columns before it starts and sends anything. */
+    private void executeScriptStatement(ParsedStatement parsed, long maxRowCount, StatementExecutor.Mode mode) {
+        while (true) {
+            long catalogVersion = transaction.getQueryCatalog().version();
+            PreparedStatement statement = prepareParsed(parsed, List.of());
             if (!statement.parameterTypes().isEmpty()) {
                 throw new LivemirrorException(
                         SqlState.UNDEFINED_PARAMETER,
@@ -100,15 +111,18 @@ public final class Session implements AutoCloseable {
             }
             Portal portal = new Portal(statement, List.of(), executor.createScriptFormat(statement));
             try {
-                runPortal(
-                        portal,
-                        maxRowCount,
-                        new StatementExecutor.Mode(true, statements.size() > 1, index == statements.size() - 1));
+                runPortal(portal, maxRowCount, mode);
+                return;
+            } catch (ChangedResultTypeException e) {
+                boolean isQuery = parsed.statement() instanceof Statement.Select
+                        || parsed.statement() instanceof Statement.CopyTo;
+                if (!isQuery || transaction.getQueryCatalog().version() == catalogVersion) {
+                    throw e;
+                }
             } finally {
                 portal.close();
             }
         }
-        synchronize();
     }
 
     /** Parses and validates one statement. A type of {@link DataType#UNKNOWN}, or a missing one, is inferred. */

@@ -112,6 +112,7 @@ final class Node {
                 QueryServiceOptions.createDefault(
                         directory.resolve("query-spill"), memory.getQueryBytes(), config.queryThreadCount()),
                 transport,
+                catalogs::getCatalog,
                 host.getWatermarks(),
                 host));
         PostgresConnector connector = addService(PostgresConnector.start(
