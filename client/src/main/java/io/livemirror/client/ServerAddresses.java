@@ -6,10 +6,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 
 /** Parses server addresses. */
-final class ServerAddresses {
+public final class ServerAddresses {
     private ServerAddresses() {}
 
-    static InetSocketAddress parse(String hostAndPort) {
+    public static InetSocketAddress parse(String hostAndPort) {
         try {
             URI uri = URI.create("tcp://" + hostAndPort.strip());
             return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.time.Clock;
+import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestBrowser;
 import io.livemirror.distribution.fixture.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.openqa.selenium.Keys;
@@ -40,6 +43,19 @@ class ConsoleTest {
         cluster.ingest("late", formatTransaction(1, OLD_TIMESTAMP_MICROS, insert))
                 .requireSuccess();
         cluster.ingest("current", formatHeartbeat(Clock.SYSTEM.getWallMicros())).requireSuccess();
+    }
+
+    /** The editor runs a query only once, so every node must be able to answer it. */
+    @BeforeEach
+    void waitUntilTableIsReadable() {
+        waitUntil(() -> {
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                try (Connection connection = cluster.connect(nodeId)) {
+                    assertThat(Sql.queryRows(connection, "SELECT id FROM \"%s\"".formatted(MARKUP)))
+                            .containsExactly("1");
+                }
+            }
+        });
     }
 
     @AfterAll
@@ -105,7 +121,12 @@ class ConsoleTest {
         waitUntil(() -> assertThat(browser.listTexts("[data-page=queries] td")).contains(query));
         assertNoInjectedElement();
         // A refresh can replace the button between the lookup and the click.
-        waitUntil(() -> browser.findElement("[data-page=queries] button").click());
+        waitUntil(() -> {
+            if (!execution.isDone()) {
+                browser.findElement("[data-page=queries] button").click();
+            }
+            assertThat(execution).isDone();
+        });
         assertThatThrownBy(execution::get).hasMessageContaining("user request");
     }
 

@@ -6,6 +6,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,9 @@ public final class KernelWarmup {
 
     /** Takes about two seconds, most of them idle. */
     public static void compileKernels() {
+        if (!hasOptimizingCompiler()) {
+            return;
+        }
         KernelWarmup warmup = new KernelWarmup();
         List<ColumnBlock> blocks = new ArrayList<>();
         for (int bitCount : new int[] {3, 12, 24, 48}) {
@@ -51,6 +55,12 @@ public final class KernelWarmup {
             blocks.forEach(warmup::scanBlock);
             LockSupport.parkNanos(PAUSE_NANOS);
         }
+    }
+
+    /** Without C2 the kernels never become fast, and every round would run at their slow speed. */
+    private static boolean hasOptimizingCompiler() {
+        return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .noneMatch(argument -> argument.matches("-XX:TieredStopAtLevel=[0-3]"));
     }
 
     private ColumnBlock createPackedBlock(int bitCount) {

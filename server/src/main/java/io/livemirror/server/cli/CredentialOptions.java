@@ -3,6 +3,7 @@ package io.livemirror.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.client.ClientOptions;
+import io.livemirror.client.ServerAddresses;
 import io.livemirror.cluster.catalog.Catalog;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -52,12 +53,15 @@ public final class CredentialOptions {
     /** Sends an authenticated request to a node's HTTP port: a POST of {@code body}, or a GET if it is null. */
     public HttpResponse<String> sendHttpRequest(String hostAndPort, String path, @Nullable String body)
             throws IOException, InterruptedException {
+        var _ = ServerAddresses.parse(hostAndPort);
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(HTTP_TIMEOUT);
         if (caCertificate != null) {
+            // Netty reports a missing file as an invalid certificate.
+            Path certificates = caCertificate.toRealPath();
             builder.sslContext(((JdkSslContext) SslContextBuilder.forClient()
                             .sslProvider(SslProvider.JDK)
-                            .trustManager(caCertificate.toFile())
+                            .trustManager(certificates.toFile())
                             .build())
                     .context());
         }
@@ -73,6 +77,11 @@ public final class CredentialOptions {
             return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
         } catch (ConnectException e) {
             throw new IOException("cannot connect to " + hostAndPort, e);
+        } catch (IOException e) {
+            throw new IOException(
+                    "%s gave no valid response (is it an HTTP port, and does it require --ca-certificate?): %s"
+                            .formatted(hostAndPort, String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "")),
+                    e);
         }
     }
 
@@ -91,6 +100,10 @@ public final class CredentialOptions {
             return DriverManager.getConnection(
                     "jdbc:postgresql://%s:%d/%s".formatted(host, port, Catalog.DEFAULT_NAME), properties);
         } catch (SQLException e) {
+            if (password == null && PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState())) {
+                throw new SQLException(
+                        "role \"%s\" needs a password; set LIVEMIRROR_PASSWORD".formatted(user), e.getSQLState(), e);
+            }
             if (!PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(e.getSQLState())) {
                 throw e;
             }

@@ -70,7 +70,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
         long machineRate = Math.min(1_000_000, (isSmallMachine ? 2_500L : 20_000L) * coreCount);
         Workload workload = new Workload(
                 1,
-                Math.clamp(3L * coreCount, 8, 48),
+                isSmallMachine ? 4 : Math.min(3 * coreCount, 48),
                 (isSmallMachine ? 20 : 10) * machineRate,
                 rate == null ? machineRate : rate,
                 ChangeMix.DEFAULT,
@@ -82,7 +82,8 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
                         workload,
                         IntStream.range(0, workload.sourceCount()).boxed().toList(),
                         QUERY_MIX,
-                        Duration.ofMillis(5),
+                        // At a low rate, the CPU time depends on the batch count and not on the change count.
+                        Duration.ofMillis(isSmallMachine ? 10 : 5),
                         output);
                 QuerySession session = new QuerySession(
                         cluster.getEndpoints(),
