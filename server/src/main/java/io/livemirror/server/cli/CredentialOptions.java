@@ -80,7 +80,8 @@ public final class CredentialOptions {
         } catch (IOException e) {
             throw new IOException(
                     "%s gave no valid response (is it an HTTP port, and does it require --ca-certificate?): %s"
-                            .formatted(hostAndPort, String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "")),
+                            .formatted(
+                                    hostAndPort, String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "")),
                     e);
         }
     }
