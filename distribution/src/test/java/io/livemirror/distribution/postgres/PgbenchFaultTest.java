@@ -59,7 +59,7 @@ class PgbenchFaultTest extends MirrorTestBase {
         cluster.execute(script.toString());
 
         waitForCopy(shards.get(0));
-        restartNode(Integer.parseInt(queryStatus(shards.get(0), "leader_node_id")));
+        restartNode(Integer.parseInt(queryStatus(shards.get(0), "coalesce(leader_node_id, log_node_ids[1])")));
         cluster.execute("ALTER SOURCE %s RELOAD TABLE pgbench_accounts"
                 .formatted(shards.get(1).name()));
         waitForCopy(shards.get(1));

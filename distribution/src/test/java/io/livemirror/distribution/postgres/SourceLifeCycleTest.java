@@ -64,7 +64,7 @@ class SourceLifeCycleTest extends MirrorTestBase {
         String lsn = shard.queryRows("SELECT pg_current_wal_lsn()").getFirst();
         waitUntil(() -> assertThat(shard.queryRows(COUNT_SLOTS + " AND confirmed_flush_lsn >= '" + lsn + "'"))
                 .containsExactly("1"));
-        assertThat(queryStatus(shard, "retained_wal_bytes > 0")).isEqualTo("t");
+        waitUntil(() -> assertThat(queryStatus(shard, "retained_wal_bytes > 0")).isEqualTo("t"));
         cluster.execute("DROP SOURCE " + shard.name());
         assertThat(shard.queryRows(COUNT_SLOTS)).containsExactly("0");
     }

@@ -64,7 +64,7 @@ class ValueMirroringTest extends MirrorTestBase {
         assertEqualNow(shard, query);
         shard.execute("TRUNCATE doc, whole; INSERT INTO doc VALUES ('east', 1, 'small', 5)");
         assertEqualNow(shard, query);
-        assertThat(queryStatus(shard, "state, anomaly_count")).isEqualTo("active|0");
+        waitUntil(() -> assertThat(queryStatus(shard, "state, anomaly_count")).isEqualTo("active|0"));
     }
 
     @Test
@@ -133,13 +133,14 @@ class ValueMirroringTest extends MirrorTestBase {
                     .contains("running transactions"));
             shard.execute("INSERT INTO doc VALUES (-1, 'before the snapshot', 0)");
             Sql.execute(open, "COMMIT");
-            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).contains("copying"));
+            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).doesNotContain("running transactions"));
             shard.execute("UPDATE doc SET id = id + 10000 WHERE id IN (2, 5999); DELETE FROM doc WHERE id = 6000");
             Sql.execute(open, "BEGIN; UPDATE doc SET n = n + 1 WHERE id = 3");
-            assertEqualAfterLoad(shard, query);
+            // A change of leader restarts the load, which then waits for this transaction instead of ending.
+            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).matches("null|.*running transactions.*"));
             Sql.execute(open, "COMMIT");
         }
-        assertEqualNow(shard, query);
+        assertEqualAfterLoad(shard, query);
         assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
     }
 
