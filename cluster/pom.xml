@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-sql</artifactId>
+      <artifactId>livemirror-execution</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

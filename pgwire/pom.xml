@@ -25,5 +25,10 @@
       <artifactId>postgresql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.livemirror</groupId>
+      <artifactId>livemirror-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

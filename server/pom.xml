@@ -62,5 +62,9 @@
       <artifactId>hadoop-client-api</artifactId>
       <version>3.5.0</version>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -28,8 +28,8 @@ import java.util.stream.Stream;
 
 /** An object store in a directory that all nodes can reach. Nodes map its files in place. */
 public final class DirectoryObjectStore implements ObjectStore {
-    /** Unsynced data delays the log's fsync on the same disk, so a write is synced after each piece of this size. */
-    private static final int SYNC_PIECE_BYTES = 2 << 20;
+    /** Unsynced data delays the log's fsync on the same disk, so a write is synced after each chunk of this size. */
+    private static final int SYNC_CHUNK_BYTES = 2 << 20;
 
     private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
     private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
@@ -136,11 +136,11 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     private static void writeSynced(FileChannel channel, MemorySegment content) throws IOException {
-        for (long offset = 0; offset < content.byteSize(); offset += SYNC_PIECE_BYTES) {
-            ByteBuffer piece = content.asSlice(offset, Math.min(SYNC_PIECE_BYTES, content.byteSize() - offset))
+        for (long offset = 0; offset < content.byteSize(); offset += SYNC_CHUNK_BYTES) {
+            ByteBuffer chunk = content.asSlice(offset, Math.min(SYNC_CHUNK_BYTES, content.byteSize() - offset))
                     .asByteBuffer();
-            while (piece.hasRemaining()) {
-                channel.write(piece);
+            while (chunk.hasRemaining()) {
+                channel.write(chunk);
             }
             channel.force(false);
         }

@@ -11,7 +11,7 @@ import java.util.List;
  * {@link java.nio.file.NoSuchFileException}.
  */
 public interface ObjectStore extends AutoCloseable {
-    /** Stores {@code content}, in small synced pieces so that it does not delay the log's writes to the same disk. */
+    /** Stores {@code content}, in small synced chunks so that it does not delay the log's writes to the same disk. */
     void put(String key, MemorySegment content) throws IOException;
 
     /** Stores {@code content} unless the key exists, atomically, and returns whether it did. */

@@ -87,11 +87,12 @@ public final class S3ObjectStore implements ObjectStore {
                 long offset = nextOffset;
                 pendingRanges.add(downloads.submit(() -> bucket.getRange(key, offset, RANGE_BYTES)));
             }
-            file.append(MemorySegment.ofArray(awaitRange(pendingRanges.remove()).bytes()));
+            file.append(
+                    MemorySegment.ofArray(waitForRange(pendingRanges.remove()).bytes()));
         }
     }
 
-    private static S3Bucket.Range awaitRange(Future<S3Bucket.Range> range) throws IOException {
+    private static S3Bucket.Range waitForRange(Future<S3Bucket.Range> range) throws IOException {
         try {
             return range.get();
         } catch (ExecutionException e) {

@@ -28,18 +28,4 @@ public record SourceHostOptions(
                 Duration.ofMillis(500),
                 Duration.ofNanos(500_000));
     }
-
-    public SourceHostOptions withLogBudgetBytes(long budgetBytes) {
-        return new SourceHostOptions(
-                logDirectory,
-                log.withBudgetBytes(budgetBytes),
-                replayThreadCount,
-                checkpointInterval,
-                horizonGrace,
-                minimumCycle);
-    }
-
-    public SourceHostOptions withCheckpointInterval(Duration interval) {
-        return new SourceHostOptions(logDirectory, log, replayThreadCount, interval, horizonGrace, minimumCycle);
-    }
 }

@@ -8,7 +8,6 @@ public final class MemoryPool {
     private final @Nullable MemoryPool parent;
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
-    private final AtomicLong peakBytes = new AtomicLong();
 
     public MemoryPool(long limitBytes) {
         this(null, limitBytes);
@@ -36,10 +35,6 @@ public final class MemoryPool {
         return reservedBytes.get();
     }
 
-    public long getPeakBytes() {
-        return peakBytes.get();
-    }
-
     /** Reserves {@code byteCount} if this pool and its ancestors then stay within {@code limitFraction} of their limits. */
     boolean tryReserve(long byteCount, double limitFraction) {
         long reserved = reservedBytes.addAndGet(byteCount);
@@ -47,7 +42,6 @@ public final class MemoryPool {
             reservedBytes.addAndGet(-byteCount);
             return false;
         }
-        peakBytes.accumulateAndGet(reserved, Math::max);
         return true;
     }
 

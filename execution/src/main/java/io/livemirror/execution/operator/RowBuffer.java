@@ -94,10 +94,6 @@ public final class RowBuffer implements AutoCloseable {
         return rowCount;
     }
 
-    public synchronized boolean isSpilled() {
-        return spillFile != null;
-    }
-
     public synchronized int getBatchCount() {
         return spillFile == null ? batches.size() : spillFile.getBatchCount();
     }

@@ -26,10 +26,6 @@ public record LogOptions(
                 TimeUnit.MILLISECONDS.toNanos(600));
     }
 
-    public LogOptions withBudgetBytes(long newBudgetBytes) {
-        return new LogOptions(segmentBytes, newBudgetBytes, maxEntryCount, totalWindowBytes, electionTimeoutNanos);
-    }
-
     /** Returns the interval of heartbeats, which is also the period of all other timers. */
     public long getHeartbeatNanos() {
         return electionTimeoutNanos / 6;

@@ -64,10 +64,6 @@ public final class PgwireServer implements AutoCloseable {
         return listener.getLocalPort();
     }
 
-    public int getConnectionCount() {
-        return connections.size();
-    }
-
     /** Stops listening, and ends each connection with SQLSTATE 57P01. */
     @Override
     public void close() throws IOException {

@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The remaining rows of a result, which can be read in pieces of any size. */
+/** The remaining rows of a result, which can be read in chunks of any size. */
 final class RowSource implements AutoCloseable {
     private final LongFunction<@Nullable Batch> reader;
     private final OptionalLong snapshotMicros;

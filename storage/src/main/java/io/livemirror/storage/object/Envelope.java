@@ -18,7 +18,7 @@ public final class Envelope {
     private static final int MAGIC = 0x4F534D4C;
     private static final int VERSION = 1;
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
-    private static final int CHECKSUM_PIECE_BYTES = 1 << 20;
+    private static final int CHECKSUM_CHUNK_BYTES = 1 << 20;
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
@@ -37,8 +37,8 @@ public final class Envelope {
     }
 
     static void updateChecksum(CRC32C checksum, MemorySegment content) {
-        for (long offset = 0; offset < content.byteSize(); offset += CHECKSUM_PIECE_BYTES) {
-            checksum.update(content.asSlice(offset, Math.min(CHECKSUM_PIECE_BYTES, content.byteSize() - offset))
+        for (long offset = 0; offset < content.byteSize(); offset += CHECKSUM_CHUNK_BYTES) {
+            checksum.update(content.asSlice(offset, Math.min(CHECKSUM_CHUNK_BYTES, content.byteSize() - offset))
                     .asByteBuffer());
         }
     }

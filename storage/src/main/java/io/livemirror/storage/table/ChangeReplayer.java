@@ -190,7 +190,7 @@ final class ChangeReplayer {
             recentKeys.putEntry(codes[rowOffset], rowId, replacedRowId);
         }
 
-        /** The row takes its id, so that the slice is appended in one piece, but no snapshot sees it. */
+        /** The row takes its id, so that the slice is appended contiguously, but no snapshot sees it. */
         private void discardIncompleteRow(int rowOffset, long timestamp) {
             long rowId = sliceFirstRowId + rowOffset;
             RowGroup group = Objects.requireNonNull(activeGroup);

@@ -108,11 +108,6 @@ public final class SourceGenerator {
         return sequence;
     }
 
-    /** Returns the commit timestamp of the next transaction, or {@link Long#MAX_VALUE} if none is scheduled. */
-    public long getNextCommitMicros() {
-        return nextCommitMicros;
-    }
-
     /** Returns the number of generated changes, including the preload. */
     public long getChangeCount() {
         return changeCount;
