@@ -78,3 +78,4 @@ Refusing the frames of an earlier connection has no line to remove, because a so
 
 At commit 04ca39f, seeds 0 to 99,999 ran without a violation: 2.2 billion events, 67 million saved transactions, 11.4
 million checked snapshots, 1.0 million leaderships and 790,000 restores from a checkpoint.
+At d957e82, which changed when a replica is ready, 70,000 of those seeds and 7,500 others ran again without one.

@@ -215,6 +215,9 @@ final class SnapshotChooser {
         if (lag.clockSkewMicros() > options.maxStalenessMicros() / 2) {
             message.append("; clock skew: a source's clock is %s ahead of this node's"
                     .formatted(formatMillis(lag.clockSkewMicros())));
+        } else if (-lag.clockSkewMicros() > options.maxStalenessMicros() / 4) {
+            message.append("; clock skew or a backlog at the senders: this node's clock is %s ahead of every source's"
+                    .formatted(formatMillis(-lag.clockSkewMicros())));
         }
         return new UnmetCondition(
                 SqlState.SNAPSHOT_TOO_OLD,

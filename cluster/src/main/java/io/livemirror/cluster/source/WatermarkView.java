@@ -26,7 +26,7 @@ public interface WatermarkView {
      * An upper bound on staleness.
      *
      * @param slowestSourceId the source that holds the snapshot back, or 0 if there is none
-     * @param clockSkewMicros how far the most advanced source clock is ahead of this node's, or 0
+     * @param clockSkewMicros how far the most advanced source clock is ahead of this node's; negative if it is behind
      */
     record Lag(long lagMicros, int slowestSourceId, long clockSkewMicros) {}
 }

@@ -40,8 +40,7 @@ final class ImmutableView implements WatermarkView {
         long steadyMicros = clock.getMicros();
         long wallMicros = clock.getWallMicros();
         long boundedSnapshotMicros = Math.clamp(snapshotMicros, OLDEST_MICROS, -OLDEST_MICROS);
-        // This node's clock counts too: a backlog that delays all sources equally shows in none of theirs.
-        long advancedMicros = wallMicros;
+        long advancedMicros = OLDEST_MICROS;
         long longestSilenceMicros = 0;
         long lowestWatermarkMicros = Long.MAX_VALUE;
         int slowestSourceId = 0;
@@ -64,7 +63,8 @@ final class ImmutableView implements WatermarkView {
         if (slowestSourceId == 0) {
             return new Lag(0, 0, 0);
         }
-        long lagMicros = Math.max(advancedMicros - boundedSnapshotMicros, longestSilenceMicros);
+        // This node's clock counts too: a backlog that delays all sources equally shows in none of theirs.
+        long lagMicros = Math.max(Math.max(advancedMicros, wallMicros) - boundedSnapshotMicros, longestSilenceMicros);
         return new Lag(lagMicros, slowestSourceId, advancedMicros - wallMicros);
     }
 }

@@ -110,6 +110,29 @@ class WatermarkTest {
     }
 
     @Test
+    void reportedLagIsTightOnASlowNetworkAndNamesAFastGatewayClock() {
+        try (SimulatedCluster cluster = startCluster()) {
+            cluster.network.maximumDelayNanos = 8 * Scheduler.MILLISECOND;
+            SimulatedNode gateway = cluster.getNode(3);
+            for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
+                cluster.scheduler.runFor(100 * Scheduler.MILLISECOND);
+                long trueLagMicros =
+                        cluster.scheduler.getWallMicros() - cluster.snapshotChecker.chooseSnapshot(gateway);
+                assertThat(cluster.snapshotChecker.computeLagMicros(gateway))
+                        .isBetween(trueLagMicros, trueLagMicros + 6_000);
+            }
+
+            gateway.wallOffsetMicros = 30_000;
+
+            WatermarkView view = gateway.process.sourceNode.getWatermarks().getCurrentView();
+            int[] sourceIds = {cluster.senders.getFirst().sourceId};
+            assertThat(view.computeLag(sourceIds, cluster.snapshotChecker.chooseSnapshot(gateway))
+                            .clockSkewMicros())
+                    .isBetween(-36_000L, -24_000L);
+        }
+    }
+
+    @Test
     void horizonAdvancesWithoutItsCoordinator() {
         try (SimulatedCluster cluster = startCluster()) {
             cluster.getNode(1).kill();
