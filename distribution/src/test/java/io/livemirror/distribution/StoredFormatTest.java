@@ -23,7 +23,7 @@ class StoredFormatTest {
     @ParameterizedTest
     @ValueSource(strings = "0.1.0")
     void releasedDirectoryKeepsItsRowsAndAcceptsChanges(String version) throws Exception {
-        try (TestCluster cluster = new TestCluster(extractArchive(version), 1, "512m")) {
+        try (TestCluster cluster = new TestCluster(extractArchive(version), 1, "1g")) {
             waitUntil(
                     () -> assertThat(cluster.queryRows("SELECT id FROM stuck")).containsExactly("7"));
             assertThat(cluster.queryRows("SELECT * FROM parcel ORDER BY id")).isEqualTo(listExpectedParcels());

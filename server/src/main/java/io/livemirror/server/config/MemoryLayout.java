@@ -11,11 +11,10 @@ import io.livemirror.core.error.SqlState;
  * @param storageBytes write buffers, primary indexes, bitmaps and deletion chains
  */
 public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes) {
-    public static final long MIN_TOTAL_BYTES = 512L << 20;
+    public static final long MIN_TOTAL_BYTES = 768L << 20;
 
-    private static final long JVM_BASE_BYTES = 224L << 20;
-    /** The JVM of a node that is large enough to be busy also holds more compiled code, stacks and compiler arenas. */
-    private static final long JVM_LOAD_BYTES = 112L << 20;
+    /** What a loaded JVM was measured to need for compiled code, metadata, stacks and compiler arenas. */
+    private static final long JVM_BASE_BYTES = 336L << 20;
 
     public static MemoryLayout divide(long totalBytes) {
         if (totalBytes < MIN_TOTAL_BYTES) {
@@ -23,12 +22,9 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes)
                     SqlState.INVALID_PARAMETER_VALUE,
                     "%dm of memory is below the minimum of %dm".formatted(totalBytes >> 20, MIN_TOTAL_BYTES >> 20));
         }
-        long usableBytes = totalBytes
-                - JVM_BASE_BYTES
-                - Math.min((totalBytes - MIN_TOTAL_BYTES) / 4, JVM_LOAD_BYTES)
-                - totalBytes / 20;
+        long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / 20;
         long networkBytes = Math.min(usableBytes / 8, 512L << 20);
-        long heapBytes = Math.max(usableBytes * 3 / 8, 144L << 20);
+        long heapBytes = usableBytes * 3 / 8;
         return new MemoryLayout(heapBytes, networkBytes, usableBytes - networkBytes - heapBytes);
     }
 
