@@ -16,6 +16,6 @@ A gateway must refuse a stale snapshot although it cannot read the sources' cloc
 ## The cost of skew
 
 On virtual machines without NTP, whose clocks agree only within tens of milliseconds, runs with a client-measured p99 lag
-of 36 to 50 ms had from 0 to 68% of their dashboards refused at a limit of 50 ms. The bound has no term that grows with
-time, and the code that computes it was nearly the same in those runs, so skew is the likely cause. We did not measure
-the offsets in those runs. A refusal now names the offset in either direction.
+of 36 to 50 ms had from 0 to 68% of their dashboards refused at a limit of 50 ms. We first suspected the estimate of the
+source's clock. The cause was two gateways whose clocks were 64 and 95 ms ahead of the sender's: synchronizing them
+during a run took refusals from 62% to 0 at the same lag. A refusal now names the offset in either direction.

@@ -78,4 +78,7 @@ Refusing the frames of an earlier connection has no line to remove, because a so
 
 At commit 04ca39f, seeds 0 to 99,999 ran without a violation: 2.2 billion events, 67 million saved transactions, 11.4
 million checked snapshots, 1.0 million leaderships and 790,000 restores from a checkpoint.
-At d957e82, which changed when a replica is ready, 70,000 of those seeds and 7,500 others ran again without one.
+
+At 7fef24c, whose faults have another schedule, the same seeds had no safety violation, and two did not converge (19457
+and 24098). In both, one node lost its disk in the first second of a source, while another member had not yet synced
+anything. That looks like two empty disks, so the source waits for the operator. We left the rule and the check as they are.
