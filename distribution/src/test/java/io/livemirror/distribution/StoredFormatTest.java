@@ -28,7 +28,7 @@ class StoredFormatTest {
                     () -> assertThat(cluster.queryRows("SELECT id FROM stuck")).containsExactly("7"));
             assertThat(cluster.queryRows("SELECT * FROM parcel ORDER BY id")).isEqualTo(listExpectedParcels());
             assertThat(cluster.queryRows("SELECT * FROM scan ORDER BY substr(code, 2)::integer"))
-                    .isEqualTo(IntStream.rangeClosed(1, 20_000)
+                    .isEqualTo(IntStream.rangeClosed(1, 24_000)
                             .filter(id -> id != 7)
                             .mapToObj(id -> "P" + id + "|" + id % 4)
                             .toList());
@@ -62,7 +62,7 @@ class StoredFormatTest {
                 .requireSuccess();
         waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM stuck ORDER BY id"))
                 .containsExactly("7", "11"));
-        assertThat(cluster.queryRows("SELECT count(*) FROM scan")).containsExactly("19998");
+        assertThat(cluster.queryRows("SELECT count(*) FROM scan")).containsExactly("23998");
         assertThat(cluster.queryRows("SELECT sum(anomaly_count) FROM system.sources"))
                 .containsExactly("0");
     }
