@@ -50,6 +50,13 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The tests end before the optimizing compiler's work on Trino would pay off. -->
+          <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm.options --add-modules=jdk.incubator.vector -Xmx3g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m</argLine>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/plugin/livemirror</outputDirectory>

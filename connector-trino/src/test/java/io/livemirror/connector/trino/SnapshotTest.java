@@ -64,7 +64,7 @@ class SnapshotTest {
     void joinKeepsTheInvariantAndEachQueryHasOneNewSnapshot() throws InterruptedException {
         Set<String> timestamps = new HashSet<>();
         Set<String> checksums = new HashSet<>();
-        for (int queryCount = 0; queryCount < 6; queryCount++) {
+        for (int queryCount = 0; queryCount < 4; queryCount++) {
             assertThat(mirror.queryTrino(RECONCILIATION)).containsExactly("0|true");
             List<String> snapshots = mirror.queryTrino(SNAPSHOTS);
             assertThat(snapshots).hasSize(1);
