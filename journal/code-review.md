@@ -14,6 +14,8 @@ three nodes with `--memory 1500m` that shared four cores.
 | A source behind the restored horizons gave `40001` | After a restart, the gateway's horizon is behind those of the replicas | A final refusal names the source that holds the snapshot back, with `55000` |
 | A simple query that raced with `ALTER TABLE` gave `0A000` | Reported by the fault test. The query is described and executed with separate reads of the catalog. | It is prepared again |
 | A query that raced with `DROP SOURCE` waited 10 s and failed | Reported by the fault test | It restarts without the source |
+| Another node's shutdown closed a client's connection | Reported by the fault test. Its `57P01` reached the session. | The gateway reports it as `40001` |
+| A node with `--memory 768m` ran out of heap during a catch-up | Reported by the fault test, whose histograms showed no leak: 88 to 110 MB alive in a heap of about 150 MB. The first suspect, cached dictionaries, was wrong. | The heap has at least 256 MiB, and the history array pool and concurrent index sorts scale with it |
 
 ### Memory of long values
 
@@ -46,7 +48,9 @@ Seven unused methods, four unused SQLSTATE constants, the memory pool's peak cou
   `/proc` reads and directory deletion are short library calls.
 - A corrupt object that prevents a restore stops the whole source. Marking one table as missing data would be a decision
   of one replica, which a bad cached copy could trigger, and replay must be equal on all of them.
-- The sum of many columns below 4 MiB each is not reserved, so a query with hundreds of long computed columns can still
-  exhaust the heap.
+- Intermediate results below 4 MiB each are not reserved, so one call with a hundred long computed arguments can still
+  exhaust a small heap.
+- The budgets of the heap's users are separate fractions, and nothing checks their sum. On a node of 1 GiB or less they
+  can exceed the heap if all are full at once.
 - Idle CPU grows with sources times tables: maintenance and load reports visit empty tables. With 200 sources and 200
   tables it was reported as half a core per node.

@@ -58,11 +58,10 @@ final class FragmentFailure extends RuntimeException {
         int sourceId = message.getInt();
         String text = StandardCharsets.UTF_8.decode(message).toString();
         int separator = text.indexOf(' ');
-        return new FragmentFailure(
-                kind,
-                sourceId,
-                new LivemirrorException(
-                        SqlState.fromCode(text.substring(0, separator)), text.substring(separator + 1)));
+        SqlState remoteState = SqlState.fromCode(text.substring(0, separator));
+        // 57P01 would close the client's connection, although only the other node is stopping.
+        SqlState state = remoteState == SqlState.ADMIN_SHUTDOWN ? SqlState.SERIALIZATION_FAILURE : remoteState;
+        return new FragmentFailure(kind, sourceId, new LivemirrorException(state, text.substring(separator + 1)));
     }
 
     void sendTo(Transport transport, int gatewayNodeId, long fragmentId) {

@@ -19,6 +19,8 @@ import io.livemirror.execution.plan.PlanNode.Sort;
 import io.livemirror.execution.plan.PlanNode.Values;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.plan.SortKey;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -94,6 +96,17 @@ final class DistributedQueryTest extends QueryTestBase {
         assertIdRange(startQuery(ALL_ROWS), 30);
         cluster.corruptReplica(2, 1);
         assertFails(startQuery(ALL_ROWS), SqlState.DATA_CORRUPTED, "wrong checksum");
+    }
+
+    @Test
+    void shutdownOfAnotherNodeIsNotFatalForTheSession() {
+        byte[] text = "57P01 node 2 is shutting down".getBytes(StandardCharsets.UTF_8);
+        ByteBuffer message = ByteBuffer.allocate(1 + Integer.BYTES + text.length)
+                .put((byte) FragmentFailure.Kind.REPLICA_ERROR.ordinal())
+                .putInt(FragmentFailure.ALL_SOURCES)
+                .put(text);
+        assertThat(FragmentFailure.readFrom(message.flip()).getError().getSqlState())
+                .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     }
 
     @Test

@@ -3,13 +3,11 @@ package io.livemirror.execution.aggregate;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.aggregate.CachedPartial.Content;
-import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
-import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.Projection;
 import io.livemirror.execution.scan.ColumnRange;
 import io.livemirror.execution.scan.RangeIndex;
 import io.livemirror.execution.scan.RowGroupScanner;
@@ -33,7 +31,7 @@ final class PartialUpdater {
     private final AggregateLayout layout;
     private final RowGroupScanner scanner;
     private final List<ColumnRange> ranges;
-    private final List<Evaluator[]> projections = new ArrayList<>();
+    private final List<Projection> projections = new ArrayList<>();
 
     /** A row group at the query's snapshot. */
     record RowGroup(RowGroupView view, EncodedColumn[] columns, long timestamp) {}
@@ -45,9 +43,7 @@ final class PartialUpdater {
                 new RowGroupScanner(aggregate.shape().scan(), aggregate.shape().filter(), List.of(), context);
         ranges = aggregate.listRanges(aggregate.timeRange());
         for (List<Expression> expressions : aggregate.shape().projections()) {
-            projections.add(expressions.stream()
-                    .map(expression -> ExpressionCompiler.compile(expression, context.getEvaluationContext()))
-                    .toArray(Evaluator[]::new));
+            projections.add(new Projection(expressions, context.getEvaluationContext()));
         }
     }
 
@@ -164,12 +160,8 @@ final class PartialUpdater {
 
     private Batch projectRows(Batch batch) {
         Batch input = batch;
-        for (Evaluator[] evaluators : projections) {
-            ColumnVector[] columns = new ColumnVector[evaluators.length];
-            for (int index = 0; index < columns.length; index++) {
-                columns[index] = evaluators[index].evaluate(input);
-            }
-            input = new Batch(columns, batch.rowCount());
+        for (Projection projection : projections) {
+            input = projection.projectRows(input);
         }
         return input;
     }

@@ -13,6 +13,7 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.PlanNode;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,12 @@ class LongValueTest {
             assertThat(harness.runPlan(new PlanNode.Filter(table, isMatch))).containsExactly(rows.get(650));
 
             assertThatThrownBy(() -> harness.runPlan(new PlanNode.Project(table, List.of(REPEATED))))
+                    .hasMessageStartingWith("out of memory: a batch of long values");
+
+            PlanNode shortTable =
+                    harness.createTable(List.of(DataType.INTEGER), createRows(ROW_COUNT, _ -> createRow(4000L)));
+            assertThatThrownBy(
+                            () -> harness.runPlan(new PlanNode.Project(shortTable, Collections.nCopies(20, REPEATED))))
                     .hasMessageStartingWith("out of memory: a batch of long values");
         }
     }

@@ -16,6 +16,9 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes)
     /** What a loaded JVM was measured to need for compiled code, metadata, stacks and compiler arenas. */
     private static final long JVM_BASE_BYTES = 336L << 20;
 
+    /** A busy node keeps about 100 MiB alive, and the concurrent collector needs room beside that during a catch-up. */
+    private static final long MIN_HEAP_BYTES = 256L << 20;
+
     public static MemoryLayout divide(long totalBytes) {
         if (totalBytes < MIN_TOTAL_BYTES) {
             throw new LivemirrorException(
@@ -24,7 +27,7 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes)
         }
         long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / 20;
         long networkBytes = Math.min(usableBytes / 8, 512L << 20);
-        long heapBytes = usableBytes * 3 / 8;
+        long heapBytes = Math.max(usableBytes * 3 / 8, MIN_HEAP_BYTES);
         return new MemoryLayout(heapBytes, networkBytes, usableBytes - networkBytes - heapBytes);
     }
 
