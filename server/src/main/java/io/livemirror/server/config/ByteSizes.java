@@ -18,7 +18,7 @@ public final class ByteSizes {
         if (!matcher.matches()) {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "\"%s\" is not a size with a unit, such as 4g or 768m".formatted(text));
+                    "\"%s\" is not a size with a unit, such as 4g or 1536m".formatted(text));
         }
         long unit = 1L << (10 * ("kmgt".indexOf(matcher.group(2)) + 1));
         return new BigDecimal(matcher.group(1))

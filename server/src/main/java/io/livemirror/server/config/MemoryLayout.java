@@ -11,7 +11,8 @@ import io.livemirror.core.error.SqlState;
  * @param storageBytes write buffers, primary indexes, bitmaps and deletion chains
  */
 public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes) {
-    public static final long MIN_TOTAL_BYTES = 768L << 20;
+    /** Below this, the heap has too little headroom for a burst of catching up. */
+    public static final long MIN_TOTAL_BYTES = 1L << 30;
 
     /** What a loaded JVM was measured to need for compiled code, metadata, stacks and compiler arenas. */
     private static final long JVM_BASE_BYTES = 336L << 20;
