@@ -1,17 +1,12 @@
 package io.livemirror.protocol.change;
 
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
-import io.livemirror.core.type.TypeKind;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The values of one row or key, by column index. Reusable: a change copies them. A column starts as omitted, which means
@@ -22,8 +17,6 @@ public final class ChangeRow {
     static final byte NULL = 1;
     static final byte OMITTED = 2;
 
-    private static final Pattern DAY_OR_MONTH_FIRST = Pattern.compile("\\s*(\\d{1,2})[/.-](\\d{1,2})[/.-]\\d");
-    private static final int MONTH_COUNT = 12;
     private static final byte[] NO_BYTES = new byte[0];
 
     private final TableSchema schema;
@@ -94,7 +87,6 @@ public final class ChangeRow {
     /** Sets a value of any type from PostgreSQL's text format. A timestamp without an offset is in UTC. */
     public void setText(int columnIndex, String text) {
         if (isLongColumn[columnIndex]) {
-            checkDateOrder(getType(columnIndex), text);
             setLong(columnIndex, TextFormat.parseLong(getType(columnIndex), text, ZoneOffset.UTC));
         } else {
             setBytes(columnIndex, TextFormat.parseBytes(getType(columnIndex), text, ZoneOffset.UTC));
@@ -120,23 +112,6 @@ public final class ChangeRow {
                         other.arrays[columnIndex],
                         otherStart,
                         otherStart + length);
-    }
-
-    /** SQL reads 06/01/2027 by the session's DateStyle. A file has none, so such a date would be a guess. */
-    private static void checkDateOrder(DataType type, String text) {
-        if (type.kind() != TypeKind.DATE && type.kind() != TypeKind.TIMESTAMP && type.kind() != TypeKind.TIMESTAMPTZ) {
-            return;
-        }
-        Matcher date = DAY_OR_MONTH_FIRST.matcher(text);
-        if (date.lookingAt()) {
-            int first = Integer.parseInt(date.group(1));
-            int second = Integer.parseInt(date.group(2));
-            if (first != second && first <= MONTH_COUNT && second <= MONTH_COUNT) {
-                throw new LivemirrorException(
-                        SqlState.INVALID_DATETIME_FORMAT,
-                        "the order of day and month is ambiguous; write the date as YYYY-MM-DD");
-            }
-        }
     }
 
     private DataType getType(int columnIndex) {

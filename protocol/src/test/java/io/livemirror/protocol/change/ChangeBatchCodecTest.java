@@ -11,7 +11,6 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.vector.ColumnVector;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,18 +120,6 @@ class ChangeBatchCodecTest {
         builder.flush();
         assertThatThrownBy(() -> describeAll(TABLE))
                 .hasMessageContaining("column \"price\": value 10000000 is not a valid numeric(7,2)");
-    }
-
-    @Test
-    void ambiguousDatesAreRefused() {
-        ChangeRow row = new ChangeRow(createTable(1, ID, new ColumnSchema(2, "day", DataType.DATE, true, null)));
-        for (String text : List.of("06/01/2027", "6.1.2027", "06-01-27")) {
-            assertThatThrownBy(() -> row.setText(1, text)).hasMessageContaining("ambiguous");
-        }
-        for (String text : List.of("2027-01-13", "01/13/2027", "13 Jan 2027")) {
-            row.setText(1, text);
-            assertThat(row.values[1]).isEqualTo(LocalDate.of(2027, 1, 13).toEpochDay());
-        }
     }
 
     @Test
