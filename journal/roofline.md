@@ -12,6 +12,7 @@ preceded the design; measured values are from the baseline commit ([baseline.md]
 | CPU, all nodes | 2 × 0.35 µs replay, 0.2 µs decoding, 0.2 µs flush and rewrite, 0.2 µs copies: 1.3 µs | 3.7 µs | Replay is 2.0, and wake-ups of the network, ingest and log threads are 1.1. |
 
 At the floor, 24 cores would carry about 15 M changes/s. At 3.7 µs, with 2 cores for queries, they saturate near 6 M/s.
+Measured: 4.2 M/s passes and 5 M/s fails on lag with 20 of 24 cores busy. The cause of that tail was not isolated.
 
 ## Lag
 
