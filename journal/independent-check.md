@@ -24,24 +24,35 @@ an `XX001`.
 
 ## Runs
 
-All ran at 40,000 changes a second on 4 sources and 600,000 rows, on a shared 32-core machine with a load average of 25
-to 95. The lag figures show only that the check passed there.
+The machine had 32 cores, and was shared with builds and other tests. Runs 4 and 5 had 8 sources, 1.2 million rows and
+100,000 changes a second; the others had 4 sources, 600,000 rows and 40,000.
 
-| Run | Commit | Faults | Changes | Answers compared | Healthy p99 lag | Violations |
-| --- | --- | --- | --- | --- | --- | --- |
-| 1 | 6250524 | 19 | 15.5 million | 42,838 | 36 ms | Finding 1 |
-| 2 | d957e82 | 9 | 8.9 million | 22,373 | 47 ms | Findings 2 and 3 |
+| Run | Commit | `--memory` | Faults | Changes | Answers compared | Healthy p99 lag | Load average | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 6250524 | 1g | 19 | 15.5 million | 42,838 | 36 ms | 25 to 78 | Finding 1 |
+| 2 | d957e82 | 1g | 9 | 8.9 million | 22,373 | 47 ms | 17 to 84 | Findings 2 and 3 |
+| 3 | d957e82 | 512m | 10 | 14.9 million | 18,268 | 387 ms | 79 to 94 | Findings 4 and 5; lag |
+| 4 | b716394 | 768m | 2, then aborted | 13.0 million | 3,809 | 2,116 ms | 65 to 110 | Finding 6; lag |
+| 5 | b716394 | 1g | 6 | 13.1 million | 11,608 | 98 ms | 55 to 71 | Lag |
 
-No run had a wrong row, a lost or repeated transaction, a stale answer or a decreasing snapshot. The checker detected all
-17 falsifications of run 2's record.
+No run had a wrong row, a lost or repeated transaction, a stale answer or a decreasing snapshot. The lag check failed in
+the three runs that began with about two or more runnable threads per core. These runs cannot separate that from their
+smaller heaps or higher rates.
 
 ## Findings
 
-| | Finding | State |
+| | Finding | Resolution |
 | --- | --- | --- |
-| 1 | A corrupt key block in a file that no index run covers makes every restore of its source fail. All its tables then fail with `55000`, and the documented repair, a reload of the table, is saved but never replayed. | Open |
-| 2 | A simple-protocol query that raced with `ALTER COLUMN ... TYPE` failed with "cached plan must not change result type". | Open |
-| 3 | A query that raced with `DROP SOURCE` waited 10 s for a replica of that source, and failed with `55000`. | Open |
+| 1 | A corrupt key block in a file that no index run covers makes every restore of its source fail. All its tables then fail with `55000`, and the documented repair, a reload of the table, is saved but never replayed. | The behavior remains. `docs/operations.md` now says to replace the source. |
+| 2 | A simple-protocol query that raced with `ALTER COLUMN ... TYPE` failed with "cached plan must not change result type". | Fixed in 8db7670. In a loop of such races, 20 of 2,024 queries failed that way before, and none of 12,307 after. |
+| 3 | A query that raced with `DROP SOURCE` waited 10 s for a replica of that source, and failed with `55000`. | Fixed in 8db7670. It restarts, or after its first row fails at once with `40001`. `check_errors` now allows that documented error, only during the drop. |
+| 4 | With `--memory 512m`, the minimum then, nodes used up to 604 MiB. | The minimum is 1g. |
+| 5 | A remote node's `57P01` made a healthy gateway close the client's connection. | Fixed in c745f16; it is now `40001`. |
+| 6 | With `--memory 768m`, a node died of heap exhaustion while it caught up after a source's outage. | The minimum is 1g, and the heap at least 256 MiB. The same load passed at 1g in run 5. |
+
+The first guess for finding 6 was the dictionaries that `FileColumn` caches, but those are soft references. Histograms of
+a repeat showed a steady 88 to 110 MB of live objects in a heap of about 150 MB, so the likely cause is that ZGC had too
+little headroom.
 
 These are documented, but may surprise:
 

@@ -166,6 +166,11 @@ def get_allowed_sqlstates(history, event):
         phase["name"] == "add_node" and phase["start_time"] < event["time"] for phase in history.events["phase"]
     ):
         allowed.add("40001")  # The replicas that held the pin have moved.
+    if "was dropped" in event["message"] and any(
+        get_start_time(event) < drop["time"] and drop["start_time"] < event["time"]
+        for drop in history.events["source_dropped"]
+    ):
+        allowed.add("40001")
     if event["role"] == "corruption":
         allowed.add("XX001")
     return allowed
