@@ -34,6 +34,13 @@ The machine had 32 cores, and was shared with builds and other tests. Runs 4 and
 | 3 | d957e82 | 512m | 10 | 14.9 million | 18,268 | 387 ms | 79 to 94 | Findings 4 and 5; lag |
 | 4 | b716394 | 768m | 2, then aborted | 13.0 million | 3,809 | 2,116 ms | 65 to 110 | Finding 6; lag |
 | 5 | b716394 | 1g | 6 | 13.1 million | 11,608 | 98 ms | 55 to 71 | Lag |
+| 6 | d9daa7b | 1g | 11 | 10.0 million | 26,448 | 22 ms | 14 at the start, then 49 | Finding 1 |
+| 7 | d9daa7b | 1g | 9 | 10.7 million | 30,576 | 40 ms | The same | None |
+
+Runs 6 and 7 are the repeat after the last fix. They ran at the same time, with seeds 5 and 6, and divided the default
+faults between them. Run 7 passed every check. Run 6 failed only `check_coverage`: its corruption step hit a file's row
+id section, so the restore failed as in finding 1, and queries got `55000` instead of reading a bad block. It was not
+repeated. The checker detected all 17 falsifications of its record.
 
 No run had a wrong row, a lost or repeated transaction, a stale answer or a decreasing snapshot. The lag check failed in
 the three runs that began with about two or more runnable threads per core. These runs cannot separate that from their
@@ -43,7 +50,7 @@ smaller heaps or higher rates.
 
 | | Finding | Resolution |
 | --- | --- | --- |
-| 1 | A corrupt key block in a file that no index run covers makes every restore of its source fail. All its tables then fail with `55000`, and the documented repair, a reload of the table, is saved but never replayed. | The behavior remains. `docs/operations.md` now says to replace the source. |
+| 1 | A corrupt row id section, or a corrupt key block in a file that no index run covers, makes every restore of its source fail. All its tables then fail with `55000`, and the documented repair, a reload of the table, is saved but never replayed. | The behavior remains. `docs/operations.md` now says to replace the source. |
 | 2 | A simple-protocol query that raced with `ALTER COLUMN ... TYPE` failed with "cached plan must not change result type". | Fixed in 8db7670. In a loop of such races, 20 of 2,024 queries failed that way before, and none of 12,307 after. |
 | 3 | A query that raced with `DROP SOURCE` waited 10 s for a replica of that source, and failed with `55000`. | Fixed in 8db7670. It restarts, or after its first row fails at once with `40001`. `check_errors` now allows that documented error, only during the drop. |
 | 4 | With `--memory 512m`, the minimum then, nodes used up to 604 MiB. | The minimum is 1g. |
@@ -64,9 +71,10 @@ These are documented, but may surprise:
 
 Peak rates, several machines, partitions, power loss, clock skew and PostgreSQL sources.
 
-## Review of two replaced tests
+## Review of replaced tests
 
 | Commit | Replacement | Verdict |
 | --- | --- | --- |
 | cededfd | `stddev_pop` of eight `float8` values is compared within 4 ulps, and a new two-value case exactly. | Accepted. The last digit depends on the merge order, and a wrong formula is off by far more. |
 | 6250524 | `NULLIF` nested 60 times must plan, instead of exceeding the expression limit. | Accepted. A repeated operand would exceed that limit and fail the test. The other two refusals are unchanged. |
+| a3fedf0 | `ValueMirroringTest` commits its second transaction before it compares the table, because a restarted load waits for that transaction. | Not as strict. It no longer compares the table while the transaction is open, or proves that the update overlaps the copy. The final comparison remains. The commit's other three edits wait for, or tolerate, a change of leader, and are accepted. |

@@ -97,7 +97,12 @@ MUTATIONS = [
         select_events("ingest_exit", cause="end_of_input"),
         lambda e: {"exit_code": 1},
     ),
-    ("an internal error", promises.check_errors, select_answers(role="probe"), lambda e: {"sqlstate": "XX000"}),
+    (
+        "an internal error",
+        promises.check_errors,
+        select_answers(role="probe"),
+        lambda e: {"sqlstate": "XX000", "message": "internal error"},
+    ),
     ("too much memory", promises.check_memory_bound, select_events("memory"), lambda e: {"anonymous_bytes": 1 << 50}),
     ("an incomplete run", promises.check_coverage, select_events("end"), lambda e: {"type": "aborted"}),
 ]

@@ -298,7 +298,7 @@ class Scenario:
     def corrupt_data_files(self):
         """Damages the only copy of each large data file, so it is the last step.
 
-        The damage is after the key column. A damaged key can stop the restore, and then no query reads the file.
+        The damage is after the key column, because a damaged key can stop the restore before a query reads the file.
         """
         with self.restart_nodes(self.cluster.nodes, signal.SIGTERM):
             for path in (self.cluster.directory / "objects").rglob("*"):
