@@ -138,6 +138,9 @@ class ValueMirroringTest extends MirrorTestBase {
             Sql.execute(open, "BEGIN; UPDATE doc SET n = n + 1 WHERE id = 3");
             // A change of leader restarts the load, which then waits for this transaction instead of ending.
             waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).matches("null|.*running transactions.*"));
+            if (queryStatus(shard, "load_progress").equals("null")) {
+                assertEqualAfterLoad(shard, query);
+            }
             Sql.execute(open, "COMMIT");
         }
         assertEqualAfterLoad(shard, query);
