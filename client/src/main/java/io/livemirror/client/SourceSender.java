@@ -23,6 +23,9 @@ final class SourceSender {
 
     private static final int MAX_SILENCE_MILLIS = 5000;
     private static final long RETRY_DELAY_MILLIS = 10;
+    /** How long after an attempt timed out its request can still reach the leader. */
+    private static final Duration LATE_REQUEST_WINDOW = Duration.ofSeconds(30);
+
     private static final Duration NO_TIMEOUT = Duration.ofDays(36_500);
 
     private final String sourceName;
@@ -35,6 +38,8 @@ final class SourceSender {
     private @Nullable LivemirrorException failure;
     private boolean hasOpened;
     private int attemptCount;
+    private int unansweredAttemptCount;
+    private long lastUnansweredNanos;
     private long outageStartNanos = System.nanoTime();
     private volatile long savedSequence;
     private volatile long watermarkMicros = Long.MIN_VALUE;
@@ -171,6 +176,18 @@ final class SourceSender {
         sendBatches();
     }
 
+    /** The request of an attempt that timed out can arrive late and supersede this sender's own newer stream. */
+    private void handleRejection(LivemirrorException error) {
+        if (error.getSqlState() == SqlState.OBJECT_IN_USE
+                && unansweredAttemptCount > 0
+                && System.nanoTime() - lastUnansweredNanos < LATE_REQUEST_WINDOW.toNanos()) {
+            unansweredAttemptCount--;
+            disconnect();
+        } else {
+            fail(error);
+        }
+    }
+
     /** One connection attempt and the stream that it opens. */
     private final class Attempt implements Connector.ConnectionListener {
         private @Nullable Channel connection;
@@ -195,7 +212,7 @@ final class SourceSender {
                         leaderAddress = redirect.leaderAddress();
                         disconnect();
                     }
-                    case IngestMessage.Failure rejection -> fail(rejection.toException());
+                    case IngestMessage.Failure rejection -> handleRejection(rejection.toException());
                     default -> {}
                 }
             }
@@ -208,6 +225,9 @@ final class SourceSender {
                 buffer.rewind();
                 if (hasStreamed) {
                     outageStartNanos = System.nanoTime();
+                } else if (!isEnded) {
+                    unansweredAttemptCount++;
+                    lastUnansweredNanos = System.nanoTime();
                 }
                 if (eventLoop.isShuttingDown()) {
                     close();
