@@ -137,8 +137,10 @@ class ValueMirroringTest extends MirrorTestBase {
             shard.execute("UPDATE doc SET id = id + 10000 WHERE id IN (2, 5999); DELETE FROM doc WHERE id = 6000");
             Sql.execute(open, "BEGIN; UPDATE doc SET n = n + 1 WHERE id = 3");
             // A change of leader restarts the load, which then waits for this transaction instead of ending.
-            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).matches("null|.*running transactions.*"));
-            if (queryStatus(shard, "load_progress").equals("null")) {
+            // load_progress is also null between two leaders, so only the state shows that the load has ended.
+            waitUntil(() -> assertThat(queryStatus(shard, "state, load_progress"))
+                    .matches("active.*|.*running transactions.*"));
+            if (queryStatus(shard, "state").equals("active")) {
                 assertEqualAfterLoad(shard, query);
             }
             Sql.execute(open, "COMMIT");
