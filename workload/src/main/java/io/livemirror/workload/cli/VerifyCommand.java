@@ -63,6 +63,14 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
     Duration interval = Duration.ZERO;
 
     @Option(
+            names = "--outage",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            defaultValue = "3s",
+            description = "The time between a fault and its repair.")
+    Duration outage = Duration.ZERO;
+
+    @Option(
             names = "--history",
             paramLabel = "FILE",
             description = "Writes the history to FILE, as gzip-compressed JSON.")
@@ -100,13 +108,14 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
                 workloadOptions.createWorkload(rowCount, rate, FaultTest.createChangeMix(schedule, rate)),
                 schedule,
                 interval,
+                outage,
                 duration,
                 workloadOptions.tick,
                 System.out);
         if (target.servers != null) {
             WorkloadOptions.checkOption(
-                    schedule.stream().allMatch(Fault.REDELIVERY::equals),
-                    "with --servers, the only supported fault is redelivery");
+                    schedule.stream().noneMatch(Fault::concernsNode),
+                    "with --servers, the only supported faults are redelivery and backlog");
             return test.recordHistory(ClusterEndpoints.fromIngestAddresses(target.servers), null);
         }
         LocalClusterOptions options = clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES);

@@ -25,7 +25,14 @@ public enum Fault {
     /** Kills a source's leader when a checkpoint appears in the object store, before the log can name it. */
     KILL_DURING_CHECKPOINT,
     /** Stops and starts each node in turn, gracefully. */
-    ROLLING_RESTART;
+    ROLLING_RESTART,
+    /** Silences all senders, which then send their backlog as fast as the cluster accepts it. */
+    BACKLOG;
+
+    /** Returns whether the fault acts on a node, which is possible only in a local cluster. */
+    public boolean concernsNode() {
+        return this != REDELIVERY && this != BACKLOG;
+    }
 
     /** Returns the name on the command line. */
     @Override

@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time into a running load, repairs it, and waits until service is restored. */
 final class FaultInjector {
-    private static final Duration OUTAGE = Duration.ofSeconds(3);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
     /** Service counts as restored once every node's snapshot has been this fresh for {@link #STABLE_PERIOD}. */
     private static final long RECOVERED_LAG_MICROS = 500 * Timestamps.MICROS_PER_MILLI;
 
+    private static final Duration REBALANCE_TIMEOUT = Duration.ofSeconds(45);
     private static final Duration STABLE_PERIOD = Duration.ofSeconds(2);
     private static final long BULK_KILL_DELAY_MICROS = 50 * Timestamps.MICROS_PER_MILLI;
     private static final int REDELIVERED_SOURCE_COUNT = 6;
@@ -41,13 +41,15 @@ final class FaultInjector {
     private final LoadRun run;
     private final @Nullable NodeFaults nodeFaults;
     private final Duration interval;
+    private final Duration outage;
     private int victimNodeId;
     private long injectedMicros;
     private long repairedMicros;
     private long restartMicros;
 
-    /** Without {@code nodeFaults}, only redelivery can be injected. */
-    FaultInjector(LoadRun run, @Nullable NodeFaults nodeFaults, Duration interval) {
+    /** Without {@code nodeFaults}, only faults that concern no node can be injected. */
+    FaultInjector(LoadRun run, @Nullable NodeFaults nodeFaults, Duration interval, Duration outage) {
+        this.outage = outage;
         this.interval = interval;
         this.run = run;
         this.nodeFaults = nodeFaults;
@@ -68,6 +70,10 @@ final class FaultInjector {
             redelivery.disconnectSources();
             redelivery.reconnectSources();
             redelivery.redeliverLogs();
+        } else if (fault == Fault.BACKLOG) {
+            run.getChanges().getFeeds().forEach(feed -> feed.setPaused(true));
+            awaitOutageEnd();
+            run.getChanges().getFeeds().forEach(feed -> feed.setPaused(false));
         } else {
             injectNodeFault(fault, Objects.requireNonNull(nodeFaults));
         }
@@ -103,7 +109,11 @@ final class FaultInjector {
             throws IOException, SQLException, InterruptedException {
         LocalCluster nodes = faults.getNodes();
         switch (fault) {
-            case KILL -> killAndRestart(nodes);
+            case KILL -> {
+                long leadershipCount = countLeaderships(victimNodeId);
+                killAndRestart(nodes);
+                awaitLeaderships(victimNodeId, leadershipCount);
+            }
             case PAUSE -> {
                 faults.sendSignal(victimNodeId, "STOP");
                 awaitOutageEnd();
@@ -151,19 +161,21 @@ final class FaultInjector {
                 killAndRestart(nodes);
             }
             case ROLLING_RESTART -> {
+                long lastLeadershipCount = countLeaderships(ManagedCluster.NODE_COUNT);
                 for (victimNodeId = 1; victimNodeId <= ManagedCluster.NODE_COUNT; victimNodeId++) {
                     nodes.stopNode(victimNodeId);
                     restartVictim(nodes);
                     awaitRecovery();
                     Thread.sleep(interval);
                 }
+                awaitLeaderships(ManagedCluster.NODE_COUNT, lastLeadershipCount);
             }
-            case REDELIVERY -> throw new IllegalArgumentException("fault=redelivery does not concern a node");
+            case REDELIVERY, BACKLOG -> throw new IllegalArgumentException("fault=" + fault + " concerns no node");
         }
     }
 
     private void awaitOutageEnd() throws InterruptedException {
-        Thread.sleep(OUTAGE);
+        Thread.sleep(outage);
         repairedMicros = Timestamps.getCurrentMicros();
     }
 
@@ -227,11 +239,26 @@ final class FaultInjector {
         return probe.sentMicros() - probe.answer().snapshotMicros();
     }
 
+    /** Extends the fault's window over the return of the leaderships. A node that stays slow does not get them back. */
+    private void awaitLeaderships(int nodeId, long expectedCount) throws SQLException, InterruptedException {
+        long deadlineMicros = Timestamps.getCurrentMicros() + Timestamps.toMicros(REBALANCE_TIMEOUT);
+        while (countLeaderships(nodeId) < expectedCount && Timestamps.getCurrentMicros() < deadlineMicros) {
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    private long countLeaderships(int nodeId) throws SQLException {
+        return queryNumber("SELECT count(*) FROM system.sources WHERE leader_node_id = " + nodeId);
+    }
+
     private int findLeaderNodeId(int sourceIndex) throws SQLException {
+        return (int) queryNumber("SELECT leader_node_id FROM system.sources WHERE name = '%s'"
+                .formatted(Workload.formatSourceName(sourceIndex)));
+    }
+
+    private long queryNumber(String sql) throws SQLException {
         try (Connection connection = run.getEndpoints().openConnection(0, RECOVERY_TIMEOUT)) {
-            String sql = "SELECT leader_node_id FROM system.sources WHERE name = '%s'"
-                    .formatted(Workload.formatSourceName(sourceIndex));
-            return (int) Query.sumColumn(ResultReader.queryRows(connection, sql), 0);
+            return Query.sumColumn(ResultReader.queryRows(connection, sql), 0);
         }
     }
 }

@@ -24,6 +24,7 @@ public record FaultTest(
         Workload workload,
         List<Fault> schedule,
         Duration interval,
+        Duration outage,
         Duration minimumDuration,
         Duration tick,
         PrintStream progress) {
@@ -55,7 +56,7 @@ public record FaultTest(
             run.startLoad(0);
             progress.println("The load started at " + Timestamps.toInstant(run.getStartMicros()));
             long endMicros = run.getStartMicros() + Timestamps.toMicros(minimumDuration);
-            FaultInjector injector = new FaultInjector(run, nodeFaults, interval);
+            FaultInjector injector = new FaultInjector(run, nodeFaults, interval, outage);
             ProgressMeter meter = new ProgressMeter(run);
             List<FaultWindow> windows = new ArrayList<>();
             injector.awaitRecovery();
