@@ -2,6 +2,7 @@ package io.livemirror.client;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.Connectors;
@@ -49,12 +50,15 @@ final class Connector {
         servers.addAllAbsent(addresses);
     }
 
-    /** Connects and sends the request. The connection closes if the node is silent for {@code timeoutMillis}. */
+    /**
+     * Connects and requests a stream, or a description if {@code streamAttempt} is null. The connection closes if the
+     * node is silent for {@code timeoutMillis}.
+     */
     Channel connect(
             EventLoop eventLoop,
             String server,
             @Nullable String sourceName,
-            boolean opensStream,
+            @Nullable ConnectionAttempt streamAttempt,
             int timeoutMillis,
             ConnectionListener listener) {
         Handler handler = new Handler(listener);
@@ -74,7 +78,12 @@ final class Connector {
             }
             var _ = connection.closeFuture().addListener(_ -> listener.onClosed(server + ": " + handler.closeCause));
             var _ = connection.writeAndFlush(new IngestMessage.Request(
-                    IngestMessage.PROTOCOL_VERSION, options.user(), options.password(), sourceName, opensStream));
+                    IngestMessage.PROTOCOL_VERSION,
+                    options.user(),
+                    options.password(),
+                    sourceName,
+                    streamAttempt != null,
+                    streamAttempt));
         });
         return connection;
     }

@@ -108,7 +108,7 @@ public final class IngestClient implements AutoCloseable {
                 eventLoops.next(),
                 server,
                 sourceName,
-                false,
+                null,
                 REQUEST_TIMEOUT_MILLIS,
                 new Connector.ConnectionListener() {
                     @Override

@@ -3,9 +3,11 @@ package io.livemirror.client;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.BatchHeader;
+import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,9 +25,6 @@ final class SourceSender {
 
     private static final int MAX_SILENCE_MILLIS = 5000;
     private static final long RETRY_DELAY_MILLIS = 10;
-    /** How long after an attempt timed out its request can still reach the leader. */
-    private static final Duration LATE_REQUEST_WINDOW = Duration.ofSeconds(30);
-
     private static final Duration NO_TIMEOUT = Duration.ofDays(36_500);
 
     private final String sourceName;
@@ -33,13 +32,13 @@ final class SourceSender {
     private final Connector connector;
     private final EventLoop eventLoop;
     private final ProgressListener progressListener;
+    private final long senderId = new SecureRandom().nextLong();
     private final ResendBuffer buffer = new ResendBuffer();
     private @Nullable Attempt attempt;
     private @Nullable LivemirrorException failure;
     private boolean hasOpened;
-    private int attemptCount;
-    private int unansweredAttemptCount;
-    private long lastUnansweredNanos;
+    private int serverIndex;
+    private long attemptNumber;
     private long outageStartNanos = System.nanoTime();
     private volatile long savedSequence;
     private volatile long watermarkMicros = Long.MIN_VALUE;
@@ -143,13 +142,14 @@ final class SourceSender {
             return;
         }
         List<String> servers = connector.getServers();
-        String server = leaderAddress == null ? servers.get(attemptCount++ % servers.size()) : leaderAddress;
+        String server = leaderAddress == null ? servers.get(serverIndex++ % servers.size()) : leaderAddress;
         // The timeout grows during an outage, so that a slow network or an overloaded node can still open a stream.
         long outageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - outageStartNanos);
         int timeoutMillis = Math.clamp(outageMillis / 4, MIN_SILENCE_MILLIS, MAX_SILENCE_MILLIS);
         Attempt next = new Attempt();
         attempt = next;
-        next.connection = connector.connect(eventLoop, server, sourceName, true, timeoutMillis, next);
+        next.connection = connector.connect(
+                eventLoop, server, sourceName, new ConnectionAttempt(senderId, ++attemptNumber), timeoutMillis, next);
     }
 
     private synchronized void sendBatches() {
@@ -176,18 +176,6 @@ final class SourceSender {
         sendBatches();
     }
 
-    /** The request of an attempt that timed out can arrive late and supersede this sender's own newer stream. */
-    private void handleRejection(LivemirrorException error) {
-        if (error.getSqlState() == SqlState.OBJECT_IN_USE
-                && unansweredAttemptCount > 0
-                && System.nanoTime() - lastUnansweredNanos < LATE_REQUEST_WINDOW.toNanos()) {
-            unansweredAttemptCount--;
-            disconnect();
-        } else {
-            fail(error);
-        }
-    }
-
     /** One connection attempt and the stream that it opens. */
     private final class Attempt implements Connector.ConnectionListener {
         private @Nullable Channel connection;
@@ -212,7 +200,7 @@ final class SourceSender {
                         leaderAddress = redirect.leaderAddress();
                         disconnect();
                     }
-                    case IngestMessage.Failure rejection -> handleRejection(rejection.toException());
+                    case IngestMessage.Failure rejection -> fail(rejection.toException());
                     default -> {}
                 }
             }
@@ -225,9 +213,6 @@ final class SourceSender {
                 buffer.rewind();
                 if (hasStreamed) {
                     outageStartNanos = System.nanoTime();
-                } else if (!isEnded) {
-                    unansweredAttemptCount++;
-                    lastUnansweredNanos = System.nanoTime();
                 }
                 if (eventLoop.isShuttingDown()) {
                     close();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.EventLoops;
@@ -18,16 +19,16 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The server leaves the first stream request unanswered, and answers the first batches with a takeover. */
+/** The server leaves the first stream request unanswered. */
 class SourceSenderTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final EventLoopGroup eventLoop = EventLoops.create("test-server", 1);
-    private boolean hasDroppedRequest;
-    private volatile int remainingTakeoverCount;
+    private final List<ConnectionAttempt> attempts = new CopyOnWriteArrayList<>();
 
     @AfterEach
     void stopServer() {
@@ -35,24 +36,24 @@ class SourceSenderTest {
     }
 
     @Test
-    void takeoverByItsOwnLateRequestIsRetried() {
-        assertThat(sendHeartbeat(1)).isTrue();
+    void retryOfAnUnansweredRequestIsALaterAttemptOfTheSameSender() {
+        assertThat(sendHeartbeat(false)).isTrue();
+        assertThat(attempts.getFirst().precedes(attempts.getLast())).isTrue();
     }
 
     @Test
     void takeoverByAnotherSenderIsAnError() {
-        assertThatThrownBy(() -> sendHeartbeat(Integer.MAX_VALUE)).hasMessageContaining("taken over");
+        assertThatThrownBy(() -> sendHeartbeat(true)).hasMessageContaining("taken over");
     }
 
-    private boolean sendHeartbeat(int takeoverCount) {
-        remainingTakeoverCount = takeoverCount;
+    private boolean sendHeartbeat(boolean reportsTakeover) {
         InetSocketAddress address = (InetSocketAddress) new ServerBootstrap()
                 .group(eventLoop)
                 .channel(NioServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel socket) {
-                        socket.pipeline().addLast(IngestCodec.createForServer(), new ServerHandler());
+                        socket.pipeline().addLast(IngestCodec.createForServer(), new ServerHandler(reportsTakeover));
                     }
                 })
                 .bind("127.0.0.1", 0)
@@ -67,21 +68,26 @@ class SourceSenderTest {
     }
 
     private final class ServerHandler extends SimpleChannelInboundHandler<IngestMessage> {
+        private final boolean reportsTakeover;
+
+        ServerHandler(boolean reportsTakeover) {
+            this.reportsTakeover = reportsTakeover;
+        }
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, IngestMessage message) {
             if (!(message instanceof IngestMessage.Request request)) {
-                int takeoverCount = remainingTakeoverCount;
-                remainingTakeoverCount = takeoverCount - 1;
                 var _ = context.writeAndFlush(
-                        takeoverCount > 0
+                        reportsTakeover
                                 ? new IngestMessage.Failure(SqlState.OBJECT_IN_USE.getCode(), "taken over")
                                 : new IngestMessage.Progress(0, 1, 1));
             } else if (!request.opensStream()) {
                 var _ = context.writeAndFlush(new IngestMessage.Description(List.of(), List.of(), Map.of()));
-            } else if (hasDroppedRequest) {
-                var _ = context.writeAndFlush(new IngestMessage.Progress(0, 0, 0));
             } else {
-                hasDroppedRequest = true;
+                attempts.add(request.attempt());
+                if (attempts.size() > 1) {
+                    var _ = context.writeAndFlush(new IngestMessage.Progress(0, 0, 0));
+                }
             }
         }
     }

@@ -1,9 +1,16 @@
 package io.livemirror.cluster.source;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.protocol.ingest.ConnectionAttempt;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the results of one {@link IngestStream}. Calls come in order from the log thread and must not block. */
 public interface IngestListener {
+    /** Returns the attempt that requested the stream, or null if the sender does not number its attempts. */
+    default @Nullable ConnectionAttempt getAttempt() {
+        return null;
+    }
+
     /** Precedes {@link #onOpened} with the position that was saved with {@code savedSequence}. */
     default void onResumePosition(SenderPosition position) {}
 

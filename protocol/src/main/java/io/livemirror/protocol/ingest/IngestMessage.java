@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface IngestMessage {
     int PROTOCOL_VERSION = 1;
 
-    /** Asks for a {@link Description}, or opens a stream of batches if {@code opensStream}. */
+    /**
+     * Asks for a {@link Description}, or opens a stream of batches if {@code opensStream}.
+     *
+     * @param attempt is null in a request for a description, and in all requests of version 0.1.0 clients
+     */
     record Request(
             int protocolVersion,
             String user,
             @Nullable String password,
             @Nullable String sourceName,
-            boolean opensStream)
+            boolean opensStream,
+            @Nullable ConnectionAttempt attempt)
             implements IngestMessage {
         @Override
         public String toString() {

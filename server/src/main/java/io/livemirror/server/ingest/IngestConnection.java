@@ -11,6 +11,7 @@ import io.livemirror.cluster.source.IngestService;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.ingest.IngestMessage.Changes;
@@ -41,6 +42,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private final Authenticator authenticator;
     private final IngestService ingestService;
     private @Nullable IngestStream stream;
+    private @Nullable ConnectionAttempt attempt;
     private int roleId;
     private int sourceId;
     private long authorizedVersion;
@@ -75,6 +77,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             stream.appendBatch(encodedBatch);
         } else if (message instanceof Request request && !hasRequest) {
             hasRequest = true;
+            attempt = request.attempt();
             sendKeepAlives();
             // Hashing a password and reading the catalog both block.
             Thread.startVirtualThread(() -> handleRequest(request));
@@ -106,6 +109,11 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                     cause.getClass().getName());
         }
         var _ = socket.close();
+    }
+
+    @Override
+    public @Nullable ConnectionAttempt getAttempt() {
+        return attempt;
     }
 
     @Override

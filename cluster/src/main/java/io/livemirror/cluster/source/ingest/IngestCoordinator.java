@@ -28,15 +28,17 @@ public final class IngestCoordinator {
         this.clock = clock;
     }
 
-    /** Makes {@code newStream} the current stream. The frames that the previous one has not logged are discarded. */
+    /**
+     * Makes {@code newStream} the current stream, unless it is a late request of the current stream's sender. The frames
+     * that the previous stream has not logged are discarded.
+     */
     public void attach(SenderStream newStream) {
-        if (stream != null && stream.hasLoggedBatches()) {
-            stream.reject(new LivemirrorException(
-                    SqlState.OBJECT_IN_USE, "a newer connection has taken over sending this source's change log"));
-        } else if (stream != null) {
-            // A sender's abandoned connection attempt can arrive after its next one, which must then try again.
-            stream.redirect(group.getLeaderId());
+        if (stream != null && newStream.precedes(stream)) {
+            newStream.redirect(group.getLeaderId());
+            return;
         }
+        rejectStream(new LivemirrorException(
+                SqlState.OBJECT_IN_USE, "a newer connection has taken over sending this source's change log"));
         stream = newStream;
         opened = false;
         newStream.setInputListener(group::markChanged);
@@ -86,7 +88,7 @@ public final class IngestCoordinator {
         return stream != null && opened && group.isLeader();
     }
 
-    /** Ends the stream because the source no longer exists. */
+    /** Ends the current stream, if there is one, with an error. */
     public void rejectStream(LivemirrorException cause) {
         if (stream != null) {
             stream.reject(cause);

@@ -9,6 +9,7 @@ import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.ingest.ConnectionAttempt;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -26,6 +27,7 @@ public final class SenderStream implements IngestStream {
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
     private final IngestListener listener;
+    private final @Nullable ConnectionAttempt attempt;
     private final BatchValidator validator;
     private final Executor logExecutor;
     private final SteadyClock clock;
@@ -49,6 +51,7 @@ public final class SenderStream implements IngestStream {
         this.validator = validator;
         this.logExecutor = logExecutor;
         this.clock = clock;
+        attempt = listener.getAttempt();
         sequencer = new BatchSequencer(clock);
         openMicros = clock.getMicros();
     }
@@ -107,8 +110,9 @@ public final class SenderStream implements IngestStream {
         return ended;
     }
 
-    boolean hasLoggedBatches() {
-        return batchCount > 0;
+    /** Returns whether the sender had abandoned this stream before it requested {@code other}. */
+    boolean precedes(SenderStream other) {
+        return attempt != null && other.attempt != null && attempt.precedes(other.attempt);
     }
 
     /** Returns whether the stream can still complete the transaction of which it has logged a part. */

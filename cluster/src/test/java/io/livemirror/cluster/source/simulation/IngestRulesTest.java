@@ -6,6 +6,7 @@ import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
+import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.util.List;
@@ -126,6 +127,29 @@ class IngestRulesTest {
 
         assertThat(stream.error.getSqlState()).isEqualTo(SqlState.OBJECT_IN_USE);
         assertThat(readKeys(200)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void lateRequestDoesNotSupersedeALaterAttemptOfTheSameSender() {
+        ScriptedStream current = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2));
+        current.addTransaction(1, 100).send();
+
+        ScriptedStream late = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 1));
+        current.addTransaction(2, 200).send();
+
+        assertThat(late.opened).isFalse();
+        assertThat(current.error).isNull();
+        assertThat(current.savedSequence).isEqualTo(2);
+    }
+
+    @Test
+    void anotherSenderSupersedesAStreamThatHasSentNothing() {
+        ScriptedStream earlier = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2));
+        ScriptedStream later = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 1));
+        later.addTransaction(1, 100).send();
+
+        assertThat(earlier.error.getSqlState()).isEqualTo(SqlState.OBJECT_IN_USE);
+        assertThat(later.savedSequence).isEqualTo(1);
     }
 
     @Test
