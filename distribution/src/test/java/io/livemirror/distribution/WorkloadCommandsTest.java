@@ -13,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the demo, the benchmark and the fault test at small sizes. It asserts their answers, and no timing. */
 class WorkloadCommandsTest {
@@ -32,9 +34,10 @@ class WorkloadCommandsTest {
                 .contains("psql -h 127.0.0.1", "http://127.0.0.1", "changes/s", "stuck parcels as of");
     }
 
-    @Test
-    void benchmarkChecksEveryAnswer() throws IOException {
-        JsonNode report = readReport(runWithCluster("bench --warm-up 5s --duration 10s" + SMALL_LOAD));
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --tls"})
+    void benchmarkChecksEveryAnswer(String tlsOption) throws IOException {
+        JsonNode report = readReport(runWithCluster("bench --warm-up 5s --duration 10s" + tlsOption + SMALL_LOAD));
         assertThat(report.get("wrong_answer_count").asLong())
                 .as(report.toString())
                 .isZero();

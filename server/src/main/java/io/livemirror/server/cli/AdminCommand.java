@@ -91,6 +91,7 @@ final class AdminCommand {
 
         JsonNode performAction(String action, Map<String, Object> request) throws IOException, InterruptedException {
             JsonNode response = JSON.readTree(credentials
+                    .createCredentials()
                     .sendHttpRequest(server, "/api/admin/" + action, JSON.writeValueAsString(request))
                     .body());
             if (response.has("error")) {

@@ -55,7 +55,8 @@ final class IngestCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         InputStream input =
                 file == null || file.toString().equals("-") ? System.in : new FileInputStream(file.toFile());
-        try (IngestClient client = new IngestClient(credentials.createClientOptions(servers));
+        try (IngestClient client =
+                        new IngestClient(credentials.createCredentials().createClientOptions(servers));
                 SourceWriter writer = client.openSource(sourceName, new ProgressPrinter())) {
             // The input is read on another thread, so a rejection ends the command even while a pipe is silent.
             Thread.ofPlatform().name("change-log-reader").daemon().start(() -> sendInput(input, client, writer));

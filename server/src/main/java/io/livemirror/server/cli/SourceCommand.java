@@ -111,7 +111,8 @@ final class SourceCommand {
             @Mixin CredentialOptions credentials,
             @Parameters(arity = "1..*", paramLabel = "FILE", description = "A .parquet file, or CSV with a header.")
                     List<Path> files) {
-        try (IngestClient client = new IngestClient(credentials.createClientOptions(servers));
+        try (IngestClient client =
+                        new IngestClient(credentials.createCredentials().createClientOptions(servers));
                 SourceWriter writer = client.openSource(sourceName)) {
             long rowCount = new FileLoader(writer, client.getTable(tableName), delimiter).loadFiles(files);
             System.out.println(

@@ -19,6 +19,6 @@ public final class SqlServerOptions {
     private CredentialOptions credentials = new CredentialOptions();
 
     public Connection connect(Properties properties) throws SQLException {
-        return credentials.connect(host, port, properties);
+        return credentials.createCredentials().connect(host + ":" + port, properties);
     }
 }

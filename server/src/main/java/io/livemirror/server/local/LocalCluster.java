@@ -6,6 +6,9 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
+import io.livemirror.server.security.Credentials;
+import io.livemirror.server.security.SecurityDirectory;
+import io.livemirror.server.security.SecurityInitializer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster {
     /** The contents of {@code cluster.json}. */
     private record StoredOptions(int formatVersion, int nodeCount, int basePort, String memory) {}
+
+    static final String SECURITY_DIRECTORY = "security";
 
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -78,6 +83,9 @@ public final class LocalCluster {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, optionsFile, StandardCopyOption.ATOMIC_MOVE);
+        if (options.usesTls() && !Files.exists(directory.resolve(SECURITY_DIRECTORY))) {
+            SecurityInitializer.createFiles(directory.resolve(SECURITY_DIRECTORY), List.of());
+        }
         startOptions = options;
         startNodes(listNodes());
         return getStatus();
@@ -86,6 +94,13 @@ public final class LocalCluster {
     /** Starts one node if it is not running, and returns when it accepts SQL. */
     public void startNode(int nodeId) throws IOException {
         startNodes(List.of(getNode(nodeId)));
+    }
+
+    /** Returns the credentials of the administrator of the nodes that this object started. */
+    public Credentials readCredentials() throws IOException {
+        return startOptions != null && startOptions.usesTls()
+                ? new SecurityDirectory(directory.resolve(SECURITY_DIRECTORY)).readAdministratorCredentials()
+                : Credentials.INSECURE;
     }
 
     public List<NodeStatus> getStatus() throws IOException {

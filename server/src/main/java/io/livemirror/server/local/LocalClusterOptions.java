@@ -12,6 +12,7 @@ import java.util.Map;
  * @param cpuLists the CPUs of each node, by node id, as comma-separated numbers; an absent node is not pinned
  * @param peerProxyPorts by node id, the loopback ports through which that node reaches others, by their node id
  * @param stopsWithCaller whether the nodes stop when this process exits, even if it is killed
+ * @param usesTls whether every port requires TLS and authentication, with certificates that the first start creates
  */
 public record LocalClusterOptions(
         int nodeCount,
@@ -19,7 +20,8 @@ public record LocalClusterOptions(
         String memory,
         Map<Integer, String> cpuLists,
         Map<Integer, Map<Integer, Integer>> peerProxyPorts,
-        boolean stopsWithCaller) {
+        boolean stopsWithCaller,
+        boolean usesTls) {
     public static final int DEFAULT_NODE_COUNT = 3;
     public static final int PORT_RANGE_SIZE = 100;
 
@@ -32,19 +34,24 @@ public record LocalClusterOptions(
     }
 
     public LocalClusterOptions(int nodeCount, int basePort, String memory) {
-        this(nodeCount, basePort, memory, Map.of(), Map.of(), false);
+        this(nodeCount, basePort, memory, Map.of(), Map.of(), false, false);
     }
 
     public LocalClusterOptions withCpuLists(Map<Integer, String> lists) {
-        return new LocalClusterOptions(nodeCount, basePort, memory, lists, peerProxyPorts, stopsWithCaller);
+        return new LocalClusterOptions(nodeCount, basePort, memory, lists, peerProxyPorts, stopsWithCaller, usesTls);
     }
 
     public LocalClusterOptions withPeerProxyPorts(Map<Integer, Map<Integer, Integer>> ports) {
-        return new LocalClusterOptions(nodeCount, basePort, memory, cpuLists, ports, stopsWithCaller);
+        return new LocalClusterOptions(nodeCount, basePort, memory, cpuLists, ports, stopsWithCaller, usesTls);
     }
 
     public LocalClusterOptions withStopsWithCaller() {
-        return new LocalClusterOptions(nodeCount, basePort, memory, cpuLists, peerProxyPorts, true);
+        return new LocalClusterOptions(nodeCount, basePort, memory, cpuLists, peerProxyPorts, true, usesTls);
+    }
+
+    public LocalClusterOptions withTls(boolean isEnabled) {
+        return new LocalClusterOptions(
+                nodeCount, basePort, memory, cpuLists, peerProxyPorts, stopsWithCaller, isEnabled);
     }
 
     /** Returns the first of a node's ports: SQL, ingest, HTTP and peer. */

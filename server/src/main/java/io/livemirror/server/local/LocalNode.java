@@ -166,6 +166,9 @@ final class LocalNode {
         config.put("sql_port", options.getSqlPort(id));
         config.put("memory", options.memory());
         config.put("query_threads", computeQueryThreadCount());
+        if (options.usesTls()) {
+            config.put("security_directory", "../" + LocalCluster.SECURITY_DIRECTORY);
+        }
         Map<Integer, String> peerAddresses = new TreeMap<>();
         options.peerProxyPorts()
                 .getOrDefault(id, Map.of())

@@ -1,5 +1,6 @@
 package io.livemirror.server.security;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.netty.handler.ssl.ClientAuth;
@@ -54,6 +55,10 @@ public record SecurityDirectory(Path path) {
             throw new LivemirrorException(SqlState.CONFIG_FILE_ERROR, file + " is empty");
         }
         return password;
+    }
+
+    public Credentials readAdministratorCredentials() throws IOException {
+        return new Credentials(Catalog.DEFAULT_NAME, readAdministratorPassword(), path.resolve(AUTHORITY_CERTIFICATE));
     }
 
     private SslContextBuilder createServerBuilder() {

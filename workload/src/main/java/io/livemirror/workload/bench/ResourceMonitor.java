@@ -7,7 +7,6 @@ import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.query.Query;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -36,16 +35,14 @@ final class ResourceMonitor implements AutoCloseable {
     private final ClusterEndpoints endpoints;
     private final @Nullable ManagedCluster cluster;
     private final QuerySession session;
-    private final HttpClient httpClient = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(TIMEOUT)
-            .build();
+    private final HttpClient httpClient;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
     private final List<ResourceSample> samples = new CopyOnWriteArrayList<>();
 
     /** Starts sampling. Without a local {@code cluster}, processor time and memory come from the nodes' metrics. */
-    ResourceMonitor(ClusterEndpoints endpoints, @Nullable ManagedCluster cluster) {
+    ResourceMonitor(ClusterEndpoints endpoints, @Nullable ManagedCluster cluster) throws IOException {
+        this.httpClient = endpoints.credentials().createHttpClient(TIMEOUT);
         this.endpoints = endpoints;
         this.cluster = cluster;
         this.session = new QuerySession(endpoints, 0, new QuerySession.Settings(TIMEOUT, Duration.ZERO, true));
@@ -143,7 +140,9 @@ final class ResourceMonitor implements AutoCloseable {
     }
 
     private String fetchMetrics(String address) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))
+        HttpRequest request = endpoints
+                .credentials()
+                .prepareHttpRequest(address, "/metrics")
                 .timeout(TIMEOUT)
                 .build();
         return httpClient

@@ -1,9 +1,9 @@
 package io.livemirror.workload.cli;
 
-import io.livemirror.server.cli.Subcommand;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.workload.bench.Benchmark;
 import io.livemirror.workload.bench.BenchmarkSettings;
+import io.livemirror.workload.bench.Report;
 import io.livemirror.workload.bench.Scenario;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
@@ -17,7 +17,6 @@ import io.livemirror.workload.peer.PostgresPeer;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,11 +26,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "bench",
         description = "Measures freshness lag and query latency at a fixed change rate, and checks every answer.")
-public final class BenchCommand implements Subcommand, Callable<Integer> {
+public final class BenchCommand extends MeasurementCommand {
     private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 16;
-
-    @Option(names = "--rate", paramLabel = "N", description = "Changes per second, in all sources.")
-    long rate = 1_800_000;
 
     @Option(
             names = "--duration",
@@ -48,9 +44,6 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             defaultValue = "30s",
             description = "The time under load before the measurement.")
     Duration warmUp = Duration.ZERO;
-
-    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows.")
-    long rowCount = 200_000_000;
 
     @Option(names = "--scenario", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     Scenario scenario = Scenario.DEFAULT;
@@ -88,49 +81,40 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     int peerConnectionCount = 16;
 
     @Mixin
-    WorkloadOptions workloadOptions = new WorkloadOptions();
-
-    @Mixin
-    TargetOptions target = new TargetOptions();
-
-    @Mixin
-    ClusterOptions clusterOptions = new ClusterOptions();
+    WorkloadOptions workloadOptions = new WorkloadOptions(1_800_000, 200_000_000);
 
     @Override
-    public Integer call() throws IOException, SQLException, InterruptedException {
+    Report createReport() throws IOException, SQLException, InterruptedException {
+        long rate = workloadOptions.rate;
         WorkloadOptions.checkOption(rate > 0, "--rate is " + rate + ", expected a positive value");
         WorkloadOptions.checkOption(duration.toSeconds() >= 5, "--duration must be at least 5s");
         if (scenario == Scenario.SINGLE_SOURCE) {
             workloadOptions.sourceCount = 1;
         }
-        Workload workload =
-                workloadOptions.createWorkload(rowCount, rate, scenario.createChangeMix(rate, bulkChangeCount));
+        Workload workload = workloadOptions.createWorkload(scenario.createChangeMix(rate, bulkChangeCount));
         if (peerName != null) {
             try (Peer peer = peerName.equalsIgnoreCase("duckdb")
                     ? new DuckDbPeer()
                     : new PostgresPeer(peerName, peerConnectionCount)) {
-                return target.finishReport(new PeerBenchmark(peer, workload, System.out)
-                        .runBenchmark(warmUp, duration, workloadOptions.tick));
+                return new PeerBenchmark(peer, workload, System.out)
+                        .runBenchmark(warmUp, duration, workloadOptions.tick);
             }
         }
-        BenchmarkSettings settings = createSettings(workload);
-        if (target.servers != null) {
-            return target.finishReport(
-                    new Benchmark(settings, ClusterEndpoints.fromIngestAddresses(target.servers), null, System.out)
-                            .runBenchmark());
+        ClusterEndpoints existingCluster = findExistingCluster();
+        BenchmarkSettings settings = createSettings(workload, existingCluster == null);
+        if (existingCluster != null) {
+            return new Benchmark(settings, existingCluster, null, System.out).runBenchmark();
         }
-        try (ManagedCluster cluster = clusterOptions.startCluster(
-                clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES), target.divideCpus())) {
-            return target.finishReport(
-                    new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark());
+        try (ManagedCluster cluster = startCluster(clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES), true)) {
+            return new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark();
         }
     }
 
-    private BenchmarkSettings createSettings(Workload workload) {
+    private BenchmarkSettings createSettings(Workload workload, boolean isLocal) {
         QueryMix queryMix = omitsQueries || scenario == Scenario.SCAN_COMPARISON
                 ? QueryMix.PROBES_ONLY
                 : QueryMix.DEFAULT.withAggregateCache(!omitsCache);
-        boolean hasMemoryLimit = target.servers == null || clusterOptions.memory != null;
+        boolean hasMemoryLimit = isLocal || clusterOptions.memory != null;
         long memoryLimitBytes = hasMemoryLimit
                 ? NodeConfig.parseMemory(clusterOptions.getMemory(MAX_DEFAULT_MEMORY_GIBIBYTES))
                 : Long.MAX_VALUE;

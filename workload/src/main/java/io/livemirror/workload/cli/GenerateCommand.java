@@ -1,7 +1,9 @@
 package io.livemirror.workload.cli;
 
+import io.livemirror.server.cli.CredentialOptions;
 import io.livemirror.server.cli.Subcommand;
 import io.livemirror.workload.driver.ChangeDriver;
+import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ClusterIngest;
 import io.livemirror.workload.driver.LoadRun;
 import io.livemirror.workload.driver.Waiting;
@@ -41,9 +43,6 @@ public final class GenerateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--schema", description = "Prints the SQL that creates the tables and sources, and exits.")
     boolean printsSchema;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Changes per second, in all sources.")
-    long rate = 10_000;
-
     @Option(
             names = "--duration",
             paramLabel = "DURATION",
@@ -51,9 +50,6 @@ public final class GenerateCommand implements Subcommand, Callable<Integer> {
             defaultValue = "10s",
             description = "The time that the changes span.")
     Duration duration = Duration.ZERO;
-
-    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows, in all sources.")
-    long rowCount = 100_000;
 
     @Option(
             names = "--source",
@@ -87,14 +83,17 @@ public final class GenerateCommand implements Subcommand, Callable<Integer> {
     List<String> servers;
 
     @Mixin
-    WorkloadOptions workloadOptions = new WorkloadOptions();
+    WorkloadOptions workloadOptions = new WorkloadOptions(10_000, 100_000);
+
+    @Mixin
+    CredentialOptions credentialOptions = new CredentialOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (workloadOptions.startTime == null && servers == null && !isLive) {
             workloadOptions.startTime = DEFAULT_FILE_START_TIME;
         }
-        Workload workload = workloadOptions.createWorkload(rowCount, rate, ChangeMix.DEFAULT);
+        Workload workload = workloadOptions.createWorkload(ChangeMix.DEFAULT);
         List<Integer> sourceIndexes = workloadOptions.listSourceIndexes().stream()
                 .filter(index -> sourceName == null || sourceName.equals(Workload.formatSourceName(index)))
                 .toList();
@@ -144,7 +143,9 @@ public final class GenerateCommand implements Subcommand, Callable<Integer> {
 
     private void sendLogs(Workload workload, List<Integer> sourceIndexes, List<String> addresses)
             throws InterruptedException {
-        try (ClusterIngest ingest = new ClusterIngest(addresses, workload);
+        try (ClusterIngest ingest = new ClusterIngest(
+                        ClusterEndpoints.fromIngestAddresses(addresses, credentialOptions.createCredentials()),
+                        workload);
                 ChangeDriver changes =
                         new ChangeDriver(workload, ingest.openFeeds(sourceIndexes), workloadOptions.tick)) {
             changes.getFeeds().forEach(feed -> feed.getGenerator().deliverFrom(firstSequence));

@@ -1,7 +1,7 @@
 package io.livemirror.workload.cli;
 
-import io.livemirror.server.cli.Subcommand;
 import io.livemirror.server.local.LocalClusterOptions;
+import io.livemirror.workload.bench.Report;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.tpch.TpchBenchmark;
@@ -9,9 +9,7 @@ import io.livemirror.workload.tpch.TpchData;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code livemirror tpch}. */
@@ -19,7 +17,7 @@ import picocli.CommandLine.Option;
         name = "tpch",
         description =
                 "Times the 22 TPC-H queries on Livemirror and then on DuckDB, with the same rows and cores, and compares their answers.")
-public final class TpchCommand implements Subcommand, Callable<Integer> {
+public final class TpchCommand extends MeasurementCommand {
     private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 16;
     private static final double MIN_SCALE_FACTOR = 0.01;
 
@@ -38,14 +36,8 @@ public final class TpchCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--runs", description = "The timed runs of each query, of which the median counts.")
     int runCount = 5;
 
-    @Mixin
-    TargetOptions target = new TargetOptions();
-
-    @Mixin
-    ClusterOptions clusterOptions = new ClusterOptions();
-
     @Override
-    public Integer call() throws IOException, SQLException, InterruptedException {
+    Report createReport() throws IOException, SQLException, InterruptedException {
         WorkloadOptions.checkOption(
                 scaleFactor >= MIN_SCALE_FACTOR,
                 "--scale-factor is " + scaleFactor + ", expected at least " + MIN_SCALE_FACTOR);
@@ -53,17 +45,18 @@ public final class TpchCommand implements Subcommand, Callable<Integer> {
                 sourceCount > 0 && runCount > 0,
                 "--sources is " + sourceCount + " and --runs is " + runCount + ", expected positive values");
         TpchBenchmark benchmark = new TpchBenchmark(new TpchData(scaleFactor), runCount, System.out);
-        return target.finishReport(benchmark.compareMeasurements(measureCluster(benchmark), benchmark.measureDuckDb()));
+        return benchmark.compareMeasurements(measureCluster(benchmark), benchmark.measureDuckDb());
     }
 
     private List<TpchBenchmark.Measurement> measureCluster(TpchBenchmark benchmark)
             throws IOException, SQLException, InterruptedException {
-        if (target.servers != null) {
-            return benchmark.measureCluster(ClusterEndpoints.fromIngestAddresses(target.servers), sourceCount);
+        ClusterEndpoints existingCluster = findExistingCluster();
+        if (existingCluster != null) {
+            return benchmark.measureCluster(existingCluster, sourceCount);
         }
         LocalClusterOptions defaults = clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES);
-        try (ManagedCluster cluster = clusterOptions.startCluster(
-                new LocalClusterOptions(nodeCount, defaults.basePort(), defaults.memory()), null)) {
+        try (ManagedCluster cluster =
+                startCluster(new LocalClusterOptions(nodeCount, defaults.basePort(), defaults.memory()), false)) {
             return benchmark.measureCluster(cluster.getEndpoints(), sourceCount);
         }
     }

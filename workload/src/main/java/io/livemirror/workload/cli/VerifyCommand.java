@@ -1,7 +1,7 @@
 package io.livemirror.workload.cli;
 
-import io.livemirror.server.cli.Subcommand;
 import io.livemirror.server.local.LocalClusterOptions;
+import io.livemirror.workload.bench.Report;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.history.History;
@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,17 +24,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "verify",
         description = "Injects faults into a cluster under load, and checks what clients saw against each promise.")
-public final class VerifyCommand implements Subcommand, Callable<Integer> {
+public final class VerifyCommand extends MeasurementCommand {
     private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 8;
-
-    @Option(
-            names = "--rate",
-            paramLabel = "N",
-            description = "Changes per second. The default depends on the core count.")
-    long rate = 10_000L * Runtime.getRuntime().availableProcessors();
-
-    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows.")
-    long rowCount = 2_000_000;
 
     @Option(
             names = "--faults",
@@ -82,46 +72,41 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
     Path checkedFile;
 
     @Mixin
-    WorkloadOptions workloadOptions = new WorkloadOptions();
-
-    @Mixin
-    TargetOptions target = new TargetOptions();
-
-    @Mixin
-    ClusterOptions clusterOptions = new ClusterOptions();
+    WorkloadOptions workloadOptions =
+            new WorkloadOptions(10_000L * Runtime.getRuntime().availableProcessors(), 2_000_000);
 
     @Override
-    public Integer call() throws IOException, SQLException, InterruptedException {
+    Report createReport() throws IOException, SQLException, InterruptedException {
         History history = checkedFile == null ? recordHistory() : History.readFile(checkedFile);
         if (historyFile != null) {
             history.writeFile(historyFile);
         }
-        return target.finishReport(new FaultReport(history, System.out).createReport());
+        return new FaultReport(history, System.out).createReport();
     }
 
     private History recordHistory() throws IOException, SQLException, InterruptedException {
         WorkloadOptions.checkOption(
                 workloadOptions.startTime == null, "verify generates all sources itself and takes no --start-time");
+        ClusterEndpoints existingCluster = findExistingCluster();
         List<Fault> schedule =
-                faults != null ? faults : target.servers == null ? List.of(Fault.values()) : List.of(Fault.REDELIVERY);
+                faults != null ? faults : existingCluster == null ? List.of(Fault.values()) : List.of(Fault.REDELIVERY);
         FaultTest test = new FaultTest(
-                workloadOptions.createWorkload(rowCount, rate, FaultTest.createChangeMix(schedule, rate)),
+                workloadOptions.createWorkload(FaultTest.createChangeMix(schedule, workloadOptions.rate)),
                 schedule,
                 interval,
                 outage,
                 duration,
                 workloadOptions.tick,
                 System.out);
-        if (target.servers != null) {
+        if (existingCluster != null) {
             WorkloadOptions.checkOption(
                     schedule.stream().noneMatch(Fault::concernsNode),
                     "with --servers, the only supported faults are redelivery and backlog");
-            return test.recordHistory(ClusterEndpoints.fromIngestAddresses(target.servers), null);
+            return test.recordHistory(existingCluster, null);
         }
         LocalClusterOptions options = clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES);
         try (PeerNetwork network = new PeerNetwork(options, schedule.contains(Fault.PARTITION));
-                ManagedCluster cluster = clusterOptions.startCluster(
-                        options.withPeerProxyPorts(network.getProxyPorts()), target.divideCpus())) {
+                ManagedCluster cluster = startCluster(options.withPeerProxyPorts(network.getProxyPorts()), true)) {
             return test.recordHistory(cluster.getEndpoints(), new NodeFaults(cluster, network));
         }
     }

@@ -14,10 +14,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that determine the change logs, other than their rate and size. */
+/** The options that determine the change logs. */
 final class WorkloadOptions {
     /** The longest preload for which generators that share a start time leave room. */
     private static final long SHARED_EPOCH_LEAD_MICROS = 60 * Timestamps.MICROS_PER_MINUTE;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Changes per second, in all sources.")
+    long rate;
+
+    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows, in all sources.")
+    long rowCount;
 
     @Option(names = "--seed", paramLabel = "N", description = "Seeds all generated values.")
     long seed = 1;
@@ -46,12 +52,17 @@ final class WorkloadOptions {
             description = "Generates only the I-th of N disjoint sets of sources.")
     String partition = "1/1";
 
+    WorkloadOptions(long defaultRate, long defaultRowCount) {
+        rate = defaultRate;
+        rowCount = defaultRowCount;
+    }
+
     /** Returns the agreed start time, or 0 if the changes start after the preload. */
     long getStartMicros() {
         return startTime == null ? 0 : Timestamps.toMicros(startTime);
     }
 
-    Workload createWorkload(long rowCount, long rate, ChangeMix mix) {
+    Workload createWorkload(ChangeMix mix) {
         checkOption(tick.toNanos() >= 100_000, "--tick must be at least 0.1ms");
         long epochMicros =
                 startTime == null ? Timestamps.getCurrentMicros() : getStartMicros() - SHARED_EPOCH_LEAD_MICROS;

@@ -1,6 +1,5 @@
 package io.livemirror.workload.driver;
 
-import io.livemirror.client.ClientOptions;
 import io.livemirror.client.IngestClient;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.workload.model.Table;
@@ -8,7 +7,7 @@ import io.livemirror.workload.model.Workload;
 import java.util.Arrays;
 import java.util.List;
 
-/** Opens destinations on a cluster that has the workload's schema. The password is {@code LIVEMIRROR_PASSWORD}, if set. */
+/** Opens destinations on a cluster that has the workload's schema. */
 public final class ClusterIngest implements AutoCloseable {
     /** About a second of a source's changes at the highest rates. */
     private static final long MAX_BUFFERED_BYTES_PER_SOURCE = 8 << 20;
@@ -17,11 +16,10 @@ public final class ClusterIngest implements AutoCloseable {
     private final IngestClient client;
     private final List<TableSchema> schemas;
 
-    public ClusterIngest(List<String> ingestAddresses, Workload workload) {
+    public ClusterIngest(ClusterEndpoints endpoints, Workload workload) {
         this.workload = workload;
-        this.client = new IngestClient(ClientOptions.forServers(ingestAddresses)
-                .withCredentials("livemirror", System.getenv("LIVEMIRROR_PASSWORD"))
-                .withMaxBufferedBytes(MAX_BUFFERED_BYTES_PER_SOURCE));
+        this.client =
+                new IngestClient(endpoints.createClientOptions().withMaxBufferedBytes(MAX_BUFFERED_BYTES_PER_SOURCE));
         try {
             this.schemas = Arrays.stream(Table.values())
                     .map(table -> client.getTable(table.getName()))

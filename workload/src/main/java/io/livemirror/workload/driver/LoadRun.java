@@ -63,7 +63,7 @@ public final class LoadRun implements AutoCloseable {
         try (Connection connection = endpoints.openConnection(0, DRAIN_TIMEOUT)) {
             ResultReader.executeStatements(connection, workload.formatSchemaStatements());
         }
-        this.ingest = new ClusterIngest(endpoints.ingestAddresses(), workload);
+        this.ingest = new ClusterIngest(endpoints, workload);
         this.changes = new ChangeDriver(workload, ingest.openFeeds(sourceIndexes), tick);
         this.queries = new QueryDriver(endpoints, queryMix, workload.seed(), this::recordObservation);
     }

@@ -57,7 +57,7 @@ public final class ManagedCluster implements AutoCloseable {
         }
         List<NodeStatus> nodes = cluster.start(options.withCpuLists(cpuLists).withStopsWithCaller());
         this.endpoints = ClusterEndpoints.fromIngestAddresses(
-                nodes.stream().map(NodeStatus::formatIngestAddress).toList());
+                nodes.stream().map(NodeStatus::formatIngestAddress).toList(), cluster.readCredentials());
         progress.printf(
                 "Started %d nodes with --memory %s in %s%s%n",
                 nodes.size(),

@@ -1,6 +1,5 @@
 package io.livemirror.workload.tpch;
 
-import io.livemirror.client.ClientOptions;
 import io.livemirror.client.IngestClient;
 import io.livemirror.server.cli.TextTable;
 import io.livemirror.workload.bench.Report;
@@ -37,9 +36,7 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
     public List<Measurement> measureCluster(ClusterEndpoints endpoints, int sourceCount)
             throws IOException, SQLException {
         try (Connection connection = endpoints.openConnection(0, QUERY_TIMEOUT);
-                IngestClient client = new IngestClient(ClientOptions.forServers(endpoints.ingestAddresses())
-                        .withCredentials("livemirror", System.getenv("LIVEMIRROR_PASSWORD")))) {
-
+                IngestClient client = new IngestClient(endpoints.createClientOptions())) {
             TpchLoader.loadCluster(data, connection, client, sourceCount, progress);
             ResultReader.executeStatements(connection, List.of("SET aggregate_cache = off"));
             return measureQueries(connection);

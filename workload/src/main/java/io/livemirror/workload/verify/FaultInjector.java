@@ -224,8 +224,7 @@ final class FaultInjector {
 
     /** Returns a session that connects only to the node with {@code nodeIndex}. */
     private QuerySession openSession(int nodeIndex) {
-        ClusterEndpoints node = ClusterEndpoints.fromIngestAddresses(
-                List.of(run.getEndpoints().ingestAddresses().get(nodeIndex)));
+        ClusterEndpoints node = run.getEndpoints().selectNode(nodeIndex);
         return new QuerySession(node, 0, new QuerySession.Settings(Duration.ofSeconds(5), Duration.ZERO, true));
     }
 
