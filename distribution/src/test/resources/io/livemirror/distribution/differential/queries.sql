@@ -195,3 +195,15 @@ SELECT array_agg(v * 2) FROM unnest(ARRAY[3, 1, 2]) v
 SELECT * FROM jsonb_each('{"a": 1, "b": [2]}') e, jsonb_array_elements_text('["x"]') f
 SELECT (t.keys).x, (t.keys).n, n FROM (SELECT information_schema._pg_expandarray(ARRAY[7, 8]) AS keys, (information_schema._pg_expandarray(ARRAY[7, 8])).n) t
 SELECT * FROM upper('a') u, lower('B') WITH ORDINALITY
+
+-- A stable function fails only for a row that reaches it, and cheap conjuncts are evaluated first.
+SELECT convert_from('\xff01'::bytea, 'UTF8') LIKE substring('42' FROM 0 FOR NULL::integer)
+SELECT convert_from('\xff01'::bytea, 'UTF8')
+SELECT id, CASE WHEN x > 100 THEN to_date('bad', 'YYYY') END, CASE WHEN x > 100 THEN concat('b', 'ad')::integer END FROM a
+SELECT id, CASE WHEN x > 100 THEN 'bad'::text::date END, CASE WHEN x > 100 THEN now() + interval '1000000 years' END FROM a
+SELECT id, CASE WHEN x > 1 THEN to_date('bad', 'YYYY') END FROM a
+SELECT to_date('bad', 'YYYY') FROM empty
+SELECT 1 / 0 FROM empty
+SELECT id FROM large WHERE y / (x - y) > 0 AND x <> y
+SELECT id FROM large WHERE y / (x - y) = 1 AND x + 0 <> y + 0
+SELECT a.id, b.id FROM a JOIN b ON a.k = b.k AND a.y / (a.x - b.x) > 0 AND a.x <> b.x

@@ -1,6 +1,5 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
@@ -51,7 +50,8 @@ record Scope(
 
     /** Replaces the parameters, stable functions and bound outer references of {@code expression} with literals. */
     Expression bindExpression(Expression expression) {
-        Expression folded = sessionContext == null ? expression : ConstantFolder.fold(expression, sessionContext);
+        Expression folded =
+                sessionContext == null ? expression : ConstantFolder.foldForExecution(expression, sessionContext);
         if (references.isEmpty() || !Expressions.containsNode(folded, OuterReference.class::isInstance)) {
             return folded;
         }
@@ -60,12 +60,7 @@ record Scope(
                 node -> node instanceof OuterReference reference && references.containsKey(reference.id())
                         ? references.get(reference.id())
                         : node);
-        try {
-            return ConstantFolder.foldImmutable(substituted);
-        } catch (LivemirrorException _) {
-            // To PostgreSQL an outer reference is not a constant, so only a row that reaches it raises this error.
-            return substituted;
-        }
+        return ConstantFolder.foldForExecution(substituted, null);
     }
 
     /** Returns a copy of {@code node} with its own expressions bound, and the same inputs. */

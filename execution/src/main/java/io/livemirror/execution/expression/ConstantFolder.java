@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.TypeKind;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces constant subexpressions with literals. As in PostgreSQL, an error in one fails the statement unless a
- * constant condition rules the subexpression out.
+ * constant condition rules the subexpression out. If it involves a stable function, only a row that reaches it fails.
  */
 public final class ConstantFolder {
     private static final Batch SINGLE_ROW = new Batch(new ColumnVector[0], 1);
@@ -34,17 +35,32 @@ public final class ConstantFolder {
     /** Null while only immutable subexpressions are folded. */
     private final @Nullable EvaluationContext context;
 
-    private ConstantFolder(@Nullable EvaluationContext context) {
-        this.context = context;
+    /** Selects the failing subexpressions that remain in the result. */
+    private final ErrorPolicy errorPolicy;
+
+    private enum ErrorPolicy {
+        THROW,
+        DEFER_STABLE,
+        DEFER_ALL
     }
 
-    /** Also folds parameters and stable functions. Outer references remain. */
+    private ConstantFolder(@Nullable EvaluationContext context, ErrorPolicy errorPolicy) {
+        this.context = context;
+        this.errorPolicy = errorPolicy;
+    }
+
+    /** Also folds parameters and stable functions, and throws every error. Outer references remain. */
     public static Expression fold(Expression expression, EvaluationContext context) {
-        return new ConstantFolder(context).foldNode(expression);
+        return new ConstantFolder(context, ErrorPolicy.THROW).foldNode(expression);
     }
 
     public static Expression foldImmutable(Expression expression) {
-        return new ConstantFolder(null).foldNode(expression);
+        return new ConstantFolder(null, ErrorPolicy.DEFER_STABLE).foldNode(expression);
+    }
+
+    /** Folds what planning could not. A subexpression that fails remains, for the rows that reach it. */
+    public static Expression foldForExecution(Expression expression, @Nullable EvaluationContext context) {
+        return new ConstantFolder(context, ErrorPolicy.DEFER_ALL).foldNode(expression);
     }
 
     private Expression foldNode(Expression expression) {
@@ -53,13 +69,30 @@ public final class ConstantFolder {
             case Parameter parameter ->
                 context == null
                         ? parameter
-                        : foldNode(Coercions.castExplicitly(context.getParameter(parameter.index()), parameter.type()));
+                        : fold(
+                                Coercions.castExplicitly(context.getParameter(parameter.index()), parameter.type()),
+                                context);
             case And and -> foldLogical(and.operands(), Literal.FALSE, And::new);
             case Or or -> foldLogical(or.operands(), Literal.TRUE, Or::new);
             case Case conditional -> foldCase(conditional);
             case Coalesce coalesce -> foldCoalesce(coalesce);
-            default -> simplifyNode(Expressions.mapChildren(expression, this::foldNode));
+            default -> foldOperation(expression);
         };
+    }
+
+    private Expression foldOperation(Expression operation) {
+        Expression node = Expressions.mapChildren(operation, this::foldNode);
+        try {
+            return simplifyNode(node);
+        } catch (LivemirrorException error) {
+            if (errorPolicy == ErrorPolicy.DEFER_STABLE && ExpressionProperties.hasStableCall(operation)) {
+                // The stable call must remain visible to the next folding.
+                return operation;
+            } else if (errorPolicy == ErrorPolicy.DEFER_ALL && !ExpressionProperties.readsSession(node)) {
+                return node;
+            }
+            throw error;
+        }
     }
 
     /** Simplifies a node whose children are folded. */

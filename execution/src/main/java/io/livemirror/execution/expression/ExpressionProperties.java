@@ -9,9 +9,29 @@ import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expression.Parameter;
 import io.livemirror.execution.function.Casts;
 import java.util.Objects;
+import java.util.Set;
 
 /** What the value of an expression depends on, besides its input columns. */
 public final class ExpressionProperties {
+    /** Functions that PostgreSQL declares stable because of settings that are fixed here, such as the locale. */
+    private static final Set<String> STABLE_FUNCTION_NAMES = Set.of(
+            "array_to_json",
+            "array_to_string",
+            "concat",
+            "concat_ws",
+            "convert_from",
+            "convert_to",
+            "format",
+            "json_build_array",
+            "json_build_object",
+            "jsonb_build_array",
+            "jsonb_build_object",
+            "to_char",
+            "to_date",
+            "to_json",
+            "to_jsonb",
+            "to_number");
+
     private ExpressionProperties() {}
 
     /** Returns whether two evaluations on the same row can differ. */
@@ -29,6 +49,22 @@ public final class ExpressionProperties {
         return Expressions.containsNode(
                 expression,
                 node -> readsSession(node) && Expressions.containsNode(node, ExpressionProperties::variesByRow));
+    }
+
+    /** Returns whether PostgreSQL leaves a part of the expression to execution although it is immutable here. */
+    static boolean hasStableCall(Expression expression) {
+        return Expressions.containsNode(expression, node -> switch (node) {
+            case Call call -> STABLE_FUNCTION_NAMES.contains(call.name());
+            case Cast cast ->
+                (isCategory(cast, "S") && isCategory(cast.operand(), "DTA"))
+                        || (isCategory(cast, "DTA") && isCategory(cast.operand(), "S"));
+            default -> false;
+        });
+    }
+
+    /** The categories are those of {@code pg_type}: S for strings, D for dates and times, T for intervals, A for arrays. */
+    private static boolean isCategory(Expression node, String categories) {
+        return categories.indexOf(node.type().kind().getCategory()) >= 0;
     }
 
     private static boolean variesByRow(Expression node) {
@@ -65,7 +101,7 @@ public final class ExpressionProperties {
         return node.type().kind() == TypeKind.TIMESTAMPTZ || node.type().elementKind() == TypeKind.TIMESTAMPTZ;
     }
 
-    private static boolean readsSession(Expression node) {
+    static boolean readsSession(Expression node) {
         if (node instanceof Cast cast) {
             TypeKind kind = Objects.requireNonNullElse(
                     cast.type().elementKind(), cast.type().kind());

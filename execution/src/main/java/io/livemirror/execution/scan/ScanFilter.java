@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * The conjuncts of a scan's filter, by how they are evaluated.
  *
  * @param ranges at most one per column that is not negated
- * @param predicates the remaining conjuncts, in their written order
+ * @param predicates the remaining conjuncts, in the order of the plan
  */
 public record ScanFilter(List<ColumnRange> ranges, List<NullTest> nullTests, List<Expression> predicates) {
     /** Accepts the rows in which {@code column} is null if {@code isNullKept}, and otherwise the other rows. */

@@ -53,20 +53,7 @@ final class JoinTest extends PlanTestBase {
                     keys.add(new JoinKey(column, column, NullMode.values()[random.nextInt(isNullAware ? 3 : 2)]));
                 }
             }
-            Join join = new Join(
-                    harness.createTable(TYPES, left),
-                    harness.createTable(TYPES, right),
-                    type,
-                    keys,
-                    random.nextBoolean() ? CONDITION : null,
-                    null,
-                    false);
-            List<List<Object>> expected = joinByNestedLoop(join, left, right);
-            if (expected == null) {
-                assertFails(join, SqlState.CARDINALITY_VIOLATION);
-            } else {
-                assertThat(toMultiset(harness.runPlan(join))).as("%s", join).isEqualTo(toMultiset(expected));
-            }
+            checkJoin(type, keys, random.nextBoolean() ? CONDITION : null, left, right);
         }
     }
 
@@ -94,29 +81,65 @@ final class JoinTest extends PlanTestBase {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"INNER", "RIGHT", "RIGHT_ANTI"})
+    @EnumSource(JoinType.class)
     void joinsOneOversizedKeyInBlocks(JoinType type) {
-        List<List<Object>> left = createRandomRows(4, 1, 100_000);
+        List<List<Object>> left = createRandomRows(8, 2, 5);
         List<List<Object>> right = createRandomRows(40_000, 1, 50);
+        // Only the first block can match the last left row.
+        left = Stream.concat(left.stream(), Stream.of(createRow(0L, 0L, "", 100L)))
+                .toList();
+        right.getFirst().set(0, 0L);
+        right.getFirst().set(PAYLOAD, 101L);
         harness.setMemoryLimit(500_000);
-        for (List<JoinKey> keys : List.of(List.<JoinKey>of(), List.of(new JoinKey(0, 0, NullMode.NO_MATCH)))) {
-            Join join = new Join(
-                    harness.createTable(TYPES, left),
-                    harness.createTable(TYPES, right),
-                    type,
-                    keys,
-                    CONDITION,
-                    null,
-                    false);
-            assertThat(toMultiset(harness.runPlan(join))).isEqualTo(toMultiset(joinByNestedLoop(join, left, right)));
+        NullMode mode =
+                type == JoinType.MARK || type == JoinType.NULL_AWARE_ANTI ? NullMode.UNKNOWN : NullMode.NO_MATCH;
+        for (List<JoinKey> keys : List.of(List.<JoinKey>of(), List.of(new JoinKey(0, 0, mode)))) {
+            checkJoin(type, keys, CONDITION, left, right);
         }
     }
 
     @Test
-    void refusesUnpartitionableOuterJoinAboveTheLimit() {
-        PlanNode table = harness.createTable(TYPES, createRandomRows(50_000, 10, 50));
+    void findsSecondRowOfScalarSubqueryInAnotherBlock() {
+        List<List<Object>> right = createRows(40_000, row -> createRow(0L, 0L, "", row % 39_999 == 0 ? 2L : 0L));
         harness.setMemoryLimit(500_000);
-        assertFails(new Join(table, table, JoinType.LEFT, List.of(), CONDITION, null, false), SqlState.OUT_OF_MEMORY);
+        checkJoin(JoinType.SINGLE, List.of(), CONDITION, List.of(createRow(0L, 0L, "", 1L)), right);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MARK", "NULL_AWARE_ANTI"})
+    void spillsUncorrelatedNotIn(JoinType type) {
+        List<List<Object>> left = createRandomRows(200, 60_000, 5);
+        harness.setMemoryLimit(500_000);
+        for (int distinctCount : new int[] {1, 60_000}) {
+            List<List<Object>> right = createRandomRows(40_000, distinctCount, Integer.MAX_VALUE);
+            JoinKey key = new JoinKey(0, 0, NullMode.UNKNOWN);
+            checkJoin(type, List.of(key), null, left, right);
+            right.get(20_000).set(0, null);
+            checkJoin(type, List.of(key), null, left, right);
+            checkJoin(type, List.of(key, new JoinKey(2, 2, NullMode.UNKNOWN)), null, left, right);
+        }
+    }
+
+    private void checkJoin(
+            JoinType type,
+            List<JoinKey> keys,
+            Expression condition,
+            List<List<Object>> left,
+            List<List<Object>> right) {
+        Join join = new Join(
+                harness.createTable(TYPES, left),
+                harness.createTable(TYPES, right),
+                type,
+                keys,
+                condition,
+                null,
+                false);
+        List<List<Object>> expected = joinByNestedLoop(join, left, right);
+        if (expected == null) {
+            assertFails(join, SqlState.CARDINALITY_VIOLATION);
+        } else {
+            assertThat(toMultiset(harness.runPlan(join))).as("%s", join).isEqualTo(toMultiset(expected));
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.livemirror.execution.executor.PlanHarness.createRow;
 import static io.livemirror.execution.executor.PlanHarness.createRows;
 import static io.livemirror.execution.executor.PlanHarness.referToBigint;
 import static io.livemirror.execution.executor.PlanHarness.toBigint;
+import static io.livemirror.execution.executor.PlanHarness.toMultiset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.type.DataType;
@@ -20,6 +21,7 @@ import io.livemirror.execution.plan.WindowFrame.Bound;
 import io.livemirror.execution.plan.WindowFrame.BoundKind;
 import io.livemirror.execution.plan.WindowFrame.Exclusion;
 import io.livemirror.execution.plan.WindowFrame.Unit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -80,26 +82,59 @@ final class WindowTest extends PlanTestBase {
                                     (long) random.nextInt(partitionCount),
                                     (long) random.nextInt(300),
                                     chooseNull(8, (long) random.nextInt(1000)))));
-            Unit unit = Unit.values()[random.nextInt(3)];
             long startOffset = random.nextInt(200);
             long endOffset = random.nextInt(200);
-            WindowFrame frame = new WindowFrame(
-                    unit,
-                    createBound(unit, BoundKind.values()[random.nextInt(4)], startOffset),
-                    createBound(unit, BoundKind.values()[1 + random.nextInt(4)], endOffset),
-                    Exclusion.values()[random.nextInt(4)]);
-            AggregateCall sum = AggregateFunctions.createCall(
-                    "sum", List.of(2), List.of(DataType.BIGINT), false, AggregateCall.NO_FILTER, List.of());
-            List<List<Object>> rows = harness.runPlan(createWindow(
-                    table,
-                    List.of(
-                            new WindowCall("sum", List.of(), sum, frame, sum.resultType()),
-                            new WindowCall("last_value", List.of(2), null, frame, DataType.BIGINT))));
+            WindowFrame frame = createRandomFrame(startOffset, endOffset);
+            List<List<Object>> rows = harness.runPlan(createWindow(table, createFrameCalls(frame)));
             for (List<List<Object>> partition :
                     rows.stream().collect(Collectors.groupingBy(List::getFirst)).values()) {
                 checkPartition(partition, frame, startOffset, endOffset);
             }
         }
+    }
+
+    @Test
+    void givesTheSameResultsForPartitionsOnDisk() {
+        // Partition 0 is small, 1 and 2 exceed the limit, and the peer group of the nulls spans several pages.
+        PlanNode table = harness.createTable(TYPES, createRows(40_000, row -> {
+            Object key = chooseNull(4, (long) random.nextInt(5000));
+            // Peers have equal values, so the results do not depend on their order.
+            return createRow(row % 100 == 0 ? 0L : 1L + row % 2, key, key instanceof Long value ? value % 7 + 1 : 9L);
+        }));
+        List<WindowCall> calls = new ArrayList<>(List.of(
+                createCall("row_number", DataType.BIGINT),
+                createCall("rank", DataType.BIGINT),
+                createCall("dense_rank", DataType.BIGINT),
+                createCall("cume_dist", DataType.DOUBLE),
+                createCall("ntile", DataType.INTEGER, 2),
+                createCall("lag", DataType.BIGINT, 1),
+                createCall("lead", DataType.BIGINT, 1, 2, 0)));
+        for (int iteration = 0; iteration < 30; iteration++) {
+            WindowFrame frame = createRandomFrame(
+                    random.nextInt(iteration % 2 == 0 ? 20 : 6000), random.nextInt(iteration % 2 == 0 ? 20 : 6000));
+            calls.addAll(createFrameCalls(frame));
+        }
+        Window window = createWindow(table, calls);
+        List<String> expected = toMultiset(harness.runPlan(window));
+        harness.setMemoryLimit(500_000);
+        assertThat(toMultiset(harness.runPlan(window))).isEqualTo(expected);
+    }
+
+    private WindowFrame createRandomFrame(long startOffset, long endOffset) {
+        Unit unit = Unit.values()[random.nextInt(3)];
+        return new WindowFrame(
+                unit,
+                createBound(unit, BoundKind.values()[random.nextInt(4)], startOffset),
+                createBound(unit, BoundKind.values()[1 + random.nextInt(4)], endOffset),
+                Exclusion.values()[random.nextInt(4)]);
+    }
+
+    private static List<WindowCall> createFrameCalls(WindowFrame frame) {
+        AggregateCall sum = AggregateFunctions.createCall(
+                "sum", List.of(2), List.of(DataType.BIGINT), false, AggregateCall.NO_FILTER, List.of());
+        return List.of(
+                new WindowCall("sum", List.of(), sum, frame, sum.resultType()),
+                new WindowCall("last_value", List.of(2), null, frame, DataType.BIGINT));
     }
 
     private static void checkPartition(List<List<Object>> rows, WindowFrame frame, long startOffset, long endOffset) {

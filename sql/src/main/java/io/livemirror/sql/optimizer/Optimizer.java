@@ -22,6 +22,7 @@ public final class Optimizer {
         EagerAggregation aggregation = new EagerAggregation(allocator, estimator);
         plan = new JoinReorderer(estimator)
                 .reorderJoins(sourceCount == 1 ? plan : aggregation.deduplicateSubqueries(plan));
-        return new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
+        plan = new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
+        return ConjunctOrder.orderConjuncts(plan);
     }
 }

@@ -26,6 +26,9 @@ final class JoinDefinition {
     /** The number of leading keys whose comparison is never unknown. */
     final int definiteKeyCount;
 
+    /** The number of leading keys by which the inputs can be partitioned: the definite ones, or the only key of NOT IN. */
+    final int partitionKeyCount;
+
     final KeyColumns leftKeys;
     final KeyColumns rightKeys;
     final @Nullable Expression condition;
@@ -41,6 +44,7 @@ final class JoinDefinition {
                 .sorted(Comparator.comparing(this::isNullAware))
                 .toList();
         definiteKeyCount = (int) keys.stream().filter(key -> !isNullAware(key)).count();
+        partitionKeyCount = keys.size() == 1 && condition == null ? 1 : definiteKeyCount;
         List<DataType> keyTypes = keys.stream()
                 .map(key -> findKeyType(leftTypes.get(key.leftColumn()), rightTypes.get(key.rightColumn())))
                 .toList();

@@ -6,8 +6,10 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.JoinKey;
 import java.util.ArrayList;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinTable {
     /** Up to this size, text columns are output as dictionaries, which lets consumers work once per build row. */
     private static final int MAX_DICTIONARY_ROWS = 1024;
+
+    /** Keeps every array of a table within the range of an int. */
+    private static final long MAX_TABLE_BYTES = 2_000_000_000;
 
     final Batch rows;
     final ColumnVector[] keys;
@@ -68,6 +73,13 @@ final class JoinTable {
                 dictionaries[column] = bytes;
             }
         }
+    }
+
+    /** Reserves the memory for a table of {@code rowCount} rows of {@code rowBytes} in total, if it is available. */
+    static boolean tryReserve(MemoryReservation memory, long rowBytes, long rowCount) {
+        long tableBytes = rowBytes + JoinIndex.BYTES_PER_ROW * rowCount;
+        return tableBytes <= RowBuffer.UNRESERVED_BYTES
+                || (tableBytes <= MAX_TABLE_BYTES && memory.tryResize(tableBytes));
     }
 
     ColumnVector selectColumn(int column, int[] buildRows, int count) {

@@ -22,6 +22,7 @@ final class ProbeSink extends StreamingSink {
     private final boolean @Nullable [] buildMatches;
     private final boolean tracksProbeMatches;
     private boolean[] probeMatches = new boolean[0];
+    private boolean[] matchedOrUnknown = probeMatches;
 
     ProbeSink(
             JoinDefinition definition,
@@ -40,20 +41,49 @@ final class ProbeSink extends StreamingSink {
 
     @Override
     public void accept(Batch batch) {
-        finder.startBatch(batch);
+        clearFlags(batch);
+        findMatches(batch);
+        outputLeftRows(batch);
+    }
+
+    /** Joins a batch that earlier blocks of the right input have been joined with, and updates its {@code matches}. */
+    void acceptAgain(Batch batch, LeftMatches matches, boolean isLastBlock) {
+        clearFlags(batch);
+        LeftMatches.restoreFlags(matches.matched(), probeMatches);
+        LeftMatches.restoreFlags(matches.matchedOrUnknown(), matchedOrUnknown);
+        findMatches(batch);
+        if (isLastBlock) {
+            outputLeftRows(batch);
+        } else {
+            LeftMatches.saveFlags(probeMatches, matches.matched());
+            LeftMatches.saveFlags(matchedOrUnknown, matches.matchedOrUnknown());
+        }
+    }
+
+    private void clearFlags(Batch batch) {
         if (tracksProbeMatches) {
             probeMatches = new boolean[batch.rowCount()];
+            matchedOrUnknown = definition.hasNullAwareKeys() ? new boolean[batch.rowCount()] : probeMatches;
         }
-        JoinType type = definition.type;
-        if (type.hasRightColumns()) {
+    }
+
+    private void findMatches(Batch batch) {
+        finder.startBatch(batch);
+        if (definition.type.hasRightColumns()) {
             joinPairs(batch);
         } else {
             flagMatchedRows(probeMatches);
         }
-        switch (type) {
+        if (definition.hasNullAwareKeys()) {
+            flagUnknownRows();
+        }
+    }
+
+    private void outputLeftRows(Batch batch) {
+        switch (definition.type) {
             case LEFT, FULL, SINGLE, ANTI -> outputProbeRows(batch, probeMatches, false);
             case SEMI -> outputProbeRows(batch, probeMatches, true);
-            case NULL_AWARE_ANTI -> outputProbeRows(batch, flagMatchedOrUnknownRows(), false);
+            case NULL_AWARE_ANTI -> outputProbeRows(batch, matchedOrUnknown, false);
             case MARK -> outputMarkedRows(batch);
             case INNER, RIGHT, RIGHT_SEMI, RIGHT_ANTI -> {}
         }
@@ -101,15 +131,14 @@ final class ProbeSink extends StreamingSink {
         }
     }
 
-    private boolean[] flagMatchedOrUnknownRows() {
-        boolean[] flags = probeMatches.clone();
-        if (definition.hasNullAwareKeys()) {
-            finder.startUnknownSearch(probeMatches, true);
-            flagMatchedRows(flags);
-            finder.startUnknownSearch(probeMatches, false);
-            flagMatchedRows(flags);
+    private void flagUnknownRows() {
+        for (int row = 0; row < probeMatches.length; row++) {
+            matchedOrUnknown[row] |= probeMatches[row];
         }
-        return flags;
+        finder.startUnknownSearch(matchedOrUnknown, true);
+        flagMatchedRows(matchedOrUnknown);
+        finder.startUnknownSearch(matchedOrUnknown, false);
+        flagMatchedRows(matchedOrUnknown);
     }
 
     private void outputPairs(Batch batch, int pairCount) {
@@ -135,7 +164,7 @@ final class ProbeSink extends StreamingSink {
     }
 
     private void outputMarkedRows(Batch batch) {
-        boolean[] nulls = flagMatchedOrUnknownRows();
+        boolean[] nulls = matchedOrUnknown.clone();
         long[] marks = new long[batch.rowCount()];
         for (int row = 0; row < marks.length; row++) {
             marks[row] = probeMatches[row] ? 1 : 0;

@@ -31,17 +31,20 @@ final class SpilledPartitions implements AutoCloseable {
     private final OperatorContext context;
     private final SpillFile file;
     private final List<List<Integer>> batchIndexes = new ArrayList<>();
+    private boolean needsSharedRow;
+    private boolean needsSharedNull;
 
     /** Each {@code depth} of recursive partitioning uses other bits of the hash. */
-    SpilledPartitions(
-            JoinDefinition definition,
-            List<DataType> types,
-            KeyColumns keyColumns,
-            int depth,
-            OperatorContext context) {
+    SpilledPartitions(JoinDefinition definition, boolean isRightInput, int depth, OperatorContext context) {
         this.definition = definition;
-        this.types = types;
-        this.keyColumns = keyColumns;
+        types = isRightInput ? definition.rightTypes : definition.leftTypes;
+        KeyColumns keys = isRightInput ? definition.rightKeys : definition.leftKeys;
+        int keyCount = definition.partitionKeyCount;
+        keyColumns = new KeyColumns(
+                keys.columns().subList(0, keyCount), keys.keyTypes().subList(0, keyCount));
+        boolean isNullAwareInput = isRightInput && keyCount > definition.definiteKeyCount;
+        needsSharedRow = isNullAwareInput;
+        needsSharedNull = isNullAwareInput;
         this.depth = depth;
         this.context = context;
         file = context.createSpillFile();
@@ -83,6 +86,21 @@ final class SpilledPartitions implements AutoCloseable {
         file.close();
     }
 
+    /**
+     * The result of NOT IN also depends on whether the subquery has any row, and on whether it has a null. Every partition
+     * therefore gets one such row, which changes no other result.
+     */
+    private synchronized void shareRepresentativeRows(Batch batch, ColumnVector key) {
+        for (int row = 0; needsSharedNull && row < batch.rowCount(); row++) {
+            if (needsSharedRow || key.isNull(row)) {
+                needsSharedRow = false;
+                needsSharedNull = !key.isNull(row);
+                int batchIndex = file.appendBatch(batch.repeatRow(row, 1));
+                batchIndexes.forEach(indexes -> indexes.add(batchIndex));
+            }
+        }
+    }
+
     private void writeRows(Batch batch) {
         long[] hashes = new long[batch.rowCount()];
         ColumnVector[] keys = keyColumns.computeKeys(batch);
@@ -94,6 +112,7 @@ final class SpilledPartitions implements AutoCloseable {
                 hashes[row] = ThreadLocalRandom.current().nextLong();
             }
         }
+        shareRepresentativeRows(batch, keys[0]);
         int[] rows = new int[batch.rowCount()];
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             int count = 0;

@@ -1,6 +1,5 @@
 package io.livemirror.execution.operator.window;
 
-import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -8,172 +7,182 @@ import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.execution.aggregate.Accumulator;
 import io.livemirror.execution.aggregate.Accumulators;
 import io.livemirror.execution.memory.MemoryReservation;
-import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.window.WindowRows.Page;
 import io.livemirror.execution.plan.AggregateCall;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates each row's frame. Every distinct frame is a group of an ordinary accumulator. A narrow frame adds its rows
- * in order, which gives PostgreSQL's rounding. A wide one merges the nodes of a segment tree, so its cost is logarithmic.
+ * in order, which gives PostgreSQL's rounding. A wide one uses the {@link SegmentTree} of its first and of its last page,
+ * and a tree of whole pages for those between.
  */
-final class FrameAggregator {
-    private static final int FAN_OUT = 16;
+final class FrameAggregator implements AutoCloseable {
     private static final int MAX_NARROW_FRAME_ROWS = 128;
+    private static final int MAX_CACHED_TREE_COUNT = 8;
 
     private final AggregateCall call;
-    private final Batch rows;
-    private final List<DataType> types;
-    private final OperatorContext context;
-    private final @Nullable LongVector filter;
-    /** Level 0 is the arguments. An entry of each further level is the state of {@link #FAN_OUT} entries below. */
-    private final List<Level> levels = new ArrayList<>();
-
+    private final WindowInput input;
+    private final WindowRows rows;
     private final MemoryReservation reservation;
-    private final VectorBuilder results;
+    private final LinkedHashMap<Integer, SegmentTree> rowTrees =
+            new LinkedHashMap<>(2 * MAX_CACHED_TREE_COUNT, 1, true);
+    private @Nullable SegmentTree pageTree;
+
+    /** The tree that last received rows whose order matters. */
+    private @Nullable SegmentTree orderedTree;
+
     private Accumulator accumulator;
+    private VectorBuilder results;
 
-    /** The entries of one level, and those that are waiting to be added to groups. */
-    private final class Level {
-        final Batch entries;
-        final boolean holdsStates;
-        final int[] groupIds = new int[Batch.TARGET_ROW_COUNT];
-        final int[] entryIndexes = new int[Batch.TARGET_ROW_COUNT];
-        int pendingCount;
-
-        Level(Batch entries, boolean holdsStates) {
-            this.entries = entries;
-            this.holdsStates = holdsStates;
-        }
-
-        void addEntries(int groupId, int start, int end) {
-            for (int entry = start; entry < end; entry++) {
-                if (holdsStates || filter == null || (!filter.isNull(entry) && filter.values()[entry] != 0)) {
-                    groupIds[pendingCount] = groupId;
-                    entryIndexes[pendingCount++] = entry;
-                    if (pendingCount == groupIds.length) {
-                        flushEntries();
-                    }
-                }
-            }
-        }
-
-        void flushEntries() {
-            if (pendingCount == 0) {
-                return;
-            }
-            ColumnVector[] selected = entries.select(entryIndexes, pendingCount).columns();
-            if (holdsStates) {
-                accumulator.mergeStates(groupIds, selected, pendingCount);
-            } else {
-                accumulator.addRows(groupIds, selected, pendingCount);
-            }
-            pendingCount = 0;
-            // Functions such as string_agg keep every row of every frame.
-            reservation.resize(
-                    Math.max(
-                            0,
-                            accumulator.getRetainedBytes() + results.getRetainedBytes() - RowBuffer.UNRESERVED_BYTES),
-                    "a window aggregate");
-            context.yieldToScheduler();
-        }
-    }
-
-    FrameAggregator(AggregateCall call, Batch rows, List<DataType> types, OperatorContext context) {
-        this.types = types;
+    FrameAggregator(AggregateCall call, WindowInput input) {
         this.call = call;
-        reservation = context.createReservation();
+        this.input = input;
+        rows = input.rows();
+        reservation = input.context().createReservation();
+        accumulator = createAccumulator();
         results = new VectorBuilder(call.resultType());
-        this.rows = rows;
-        this.context = context;
-        filter = call.filterColumn() == AggregateCall.NO_FILTER
-                ? null
-                : (LongVector) rows.columns()[call.filterColumn()];
-        ColumnVector[] arguments = call.argumentColumns().stream()
-                .map(column -> rows.columns()[column])
-                .toArray(ColumnVector[]::new);
-        levels.add(new Level(new Batch(arguments, rows.rowCount()), false));
-        accumulator = Accumulators.create(call, types, context.getEvaluationContext());
     }
 
-    ColumnVector aggregateFrames(FrameRanges frames) {
-        try (MemoryReservation _ = reservation) {
-            return computeResults(frames);
-        }
-    }
-
-    private ColumnVector computeResults(FrameRanges frames) {
+    /** Returns the result for each row of {@code page}. */
+    ColumnVector aggregateFrames(Page page, FrameRanges frames) {
         int[] ranges = new int[FrameRanges.BOUNDARY_COUNT];
         int[] previousRanges = new int[FrameRanges.BOUNDARY_COUNT];
-        int[] groupIds = new int[rows.rowCount()];
+        int[] groupIds = new int[page.batch().rowCount()];
         int groupCount = 0;
-        boolean needsTree = false;
-        for (int row = 0; row < groupIds.length; row++) {
-            frames.getRanges(row, ranges);
-            if (row == 0 || !Arrays.equals(ranges, previousRanges)) {
+        boolean needsTree = rows.getPageCount() > 1;
+        for (int offset = 0; offset < groupIds.length; offset++) {
+            frames.getRanges(page.firstRow() + offset, ranges);
+            if (offset == 0 || !Arrays.equals(ranges, previousRanges)) {
+                needsTree |= offset > 0 && ranges[5] - ranges[0] > MAX_NARROW_FRAME_ROWS;
                 groupCount++;
                 System.arraycopy(ranges, 0, previousRanges, 0, ranges.length);
             }
-            groupIds[row] = groupCount - 1;
-            needsTree |= row > 0 && groupIds[row] != groupIds[row - 1] && ranges[5] - ranges[0] > MAX_NARROW_FRAME_ROWS;
+            groupIds[offset] = groupCount - 1;
         }
-        if (needsTree && !call.stateTypes().isEmpty()) {
-            buildTree();
-        }
-
-        int row = 0;
+        boolean usesTrees = needsTree && !call.stateTypes().isEmpty();
+        results = new VectorBuilder(call.resultType());
+        int offset = 0;
         for (int firstGroupId = 0; firstGroupId < groupCount; firstGroupId += Batch.TARGET_ROW_COUNT) {
             int count = Math.min(Batch.TARGET_ROW_COUNT, groupCount - firstGroupId);
-            resetAccumulator(count);
+            accumulator = createAccumulator();
+            accumulator.ensureCapacity(count);
             for (int group = 0; group < count; group++) {
-                while (groupIds[row] < firstGroupId + group) {
-                    row++;
+                while (groupIds[offset] < firstGroupId + group) {
+                    offset++;
                 }
-                frames.getRanges(row, ranges);
-                for (int index = 0; index < ranges.length; index += 2) {
-                    addRange(group, ranges[index], ranges[index + 1]);
-                }
+                frames.getRanges(page.firstRow() + offset, ranges);
+                addFrame(group, ranges, usesTrees);
             }
-            levels.forEach(Level::flushEntries);
+            flushTrees();
             results.appendAll(accumulator.computeResults(0, count), count);
         }
         return results.build().select(groupIds, groupIds.length);
     }
 
-    private void buildTree() {
-        for (Level level = levels.getFirst(); level.entries.rowCount() >= FAN_OUT; level = levels.getLast()) {
-            int nodeCount = level.entries.rowCount() / FAN_OUT;
-            resetAccumulator(nodeCount);
-            for (int node = 0; node < nodeCount; node++) {
-                level.addEntries(node, node * FAN_OUT, (node + 1) * FAN_OUT);
+    @Override
+    public void close() {
+        reservation.close();
+    }
+
+    private void addFrame(int groupId, int[] ranges, boolean usesTrees) {
+        for (int index = 0; index < ranges.length; index += 2) {
+            if (usesTrees && ranges[index + 1] - ranges[index] > MAX_NARROW_FRAME_ROWS) {
+                addByNodes(groupId, ranges[index], ranges[index + 1]);
+            } else {
+                addInOrder(groupId, ranges[index], ranges[index + 1]);
             }
-            level.flushEntries();
-            levels.add(new Level(new Batch(accumulator.writeStates(0, nodeCount), nodeCount), true));
         }
     }
 
-    private void addRange(int groupId, int startRow, int endRow) {
-        int start = startRow;
-        int end = endRow;
-        int levelIndex = 0;
-        while (endRow - startRow > MAX_NARROW_FRAME_ROWS
-                && levelIndex + 1 < levels.size()
-                && Math.ceilDiv(start, FAN_OUT) < end / FAN_OUT) {
-            Level level = levels.get(levelIndex++);
-            int firstNode = Math.ceilDiv(start, FAN_OUT);
-            level.addEntries(groupId, start, firstNode * FAN_OUT);
-            level.addEntries(groupId, end - end % FAN_OUT, end);
-            start = firstNode;
-            end /= FAN_OUT;
+    @SuppressWarnings("ReferenceEquality")
+    private void addInOrder(int groupId, int startRow, int endRow) {
+        int row = startRow;
+        while (row < endRow) {
+            Page page = rows.findPage(row);
+            SegmentTree tree = getRowTree(page);
+            if (orderedTree != null && orderedTree != tree) {
+                orderedTree.flushEntries();
+            }
+            orderedTree = tree;
+            tree.addInOrder(groupId, row - page.firstRow(), Math.min(endRow, page.getEndRow()) - page.firstRow());
+            row = page.getEndRow();
         }
-        levels.get(levelIndex).addEntries(groupId, start, end);
     }
 
-    private void resetAccumulator(int groupCount) {
-        accumulator = Accumulators.create(call, types, context.getEvaluationContext());
-        accumulator.ensureCapacity(groupCount);
+    private void addByNodes(int groupId, int startRow, int endRow) {
+        Page first = rows.findPage(startRow);
+        Page last = rows.findPage(endRow - 1);
+        getRowTree(first)
+                .addByNodes(
+                        groupId, startRow - first.firstRow(), Math.min(endRow, first.getEndRow()) - first.firstRow());
+        if (last.index() > first.index() + 1) {
+            getPageTree().addByNodes(groupId, first.index() + 1, last.index());
+        }
+        if (last.index() > first.index()) {
+            getRowTree(last).addByNodes(groupId, 0, endRow - last.firstRow());
+        }
+    }
+
+    private SegmentTree getRowTree(Page page) {
+        SegmentTree tree = rowTrees.get(page.index());
+        if (tree == null) {
+            if (rowTrees.size() == MAX_CACHED_TREE_COUNT) {
+                rowTrees.pollFirstEntry().getValue().flushEntries();
+            }
+            tree = createRowTree(page, this::addEntries);
+            rowTrees.put(page.index(), tree);
+        }
+        return tree;
+    }
+
+    private SegmentTree createRowTree(Page page, SegmentTree.Target target) {
+        ColumnVector[] columns = page.batch().columns();
+        ColumnVector[] arguments =
+                call.argumentColumns().stream().map(column -> columns[column]).toArray(ColumnVector[]::new);
+        LongVector filter =
+                call.filterColumn() == AggregateCall.NO_FILTER ? null : (LongVector) columns[call.filterColumn()];
+        return new SegmentTree(
+                new Batch(arguments, page.batch().rowCount()), false, filter, this::createAccumulator, target);
+    }
+
+    private SegmentTree getPageTree() {
+        if (pageTree == null) {
+            int pageCount = rows.getPageCount();
+            Accumulator pageStates = createAccumulator();
+            pageStates.ensureCapacity(pageCount);
+            for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+                Page page = rows.getPage(pageIndex);
+                SegmentTree tree = createRowTree(page, SegmentTree.Target.ofAccumulator(pageStates));
+                tree.addInOrder(pageIndex, 0, page.batch().rowCount());
+                tree.flushEntries();
+                input.context().yieldToScheduler();
+            }
+            Batch states = new Batch(pageStates.writeStates(0, pageCount), pageCount);
+            pageTree = new SegmentTree(states, true, null, this::createAccumulator, this::addEntries);
+        }
+        return pageTree;
+    }
+
+    private void flushTrees() {
+        rowTrees.values().forEach(SegmentTree::flushEntries);
+        if (pageTree != null) {
+            pageTree.flushEntries();
+        }
+    }
+
+    private void addEntries(int[] groupIds, Batch entries, boolean holdsStates) {
+        SegmentTree.Target.ofAccumulator(accumulator).addEntries(groupIds, entries, holdsStates);
+        // Functions such as string_agg keep every row of every frame.
+        reservation.resize(
+                Math.max(0, accumulator.getRetainedBytes() + results.getRetainedBytes() - RowBuffer.UNRESERVED_BYTES),
+                "a window aggregate");
+        input.context().yieldToScheduler();
+    }
+
+    private Accumulator createAccumulator() {
+        return Accumulators.create(call, input.types(), input.context().getEvaluationContext());
     }
 }

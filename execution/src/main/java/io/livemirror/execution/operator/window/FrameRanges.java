@@ -5,42 +5,48 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
+import io.livemirror.execution.operator.window.WindowRows.Page;
 import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.plan.WindowFrame;
 import io.livemirror.execution.plan.WindowFrame.Bound;
 import io.livemirror.execution.plan.WindowFrame.BoundKind;
 import java.util.Objects;
 
-/** The frame of each row of some {@link WindowRows}. An exclusion splits a frame into up to three ranges of rows. */
+/** The frame of each row of one page of {@link WindowRows}. An exclusion splits a frame into up to three ranges of rows. */
 final class FrameRanges {
     /** The length of the array that {@link #getRanges} fills. */
     static final int BOUNDARY_COUNT = 6;
 
     private final WindowFrame frame;
-    private final WindowRows rows;
+    private final WindowInput input;
+    private final Page page;
+    private final Runs partitions;
+    private final Runs peers;
     private final int[] starts;
     private final int[] ends;
 
-    FrameRanges(WindowFrame frame, WindowRows rows, EvaluationContext context) {
+    FrameRanges(WindowFrame frame, WindowInput input, Page page) {
         this.frame = frame;
-        this.rows = rows;
-        starts = computeBoundaries(frame.start(), false, context);
-        ends = computeBoundaries(frame.end(), true, context);
+        this.input = input;
+        this.page = page;
+        partitions = input.rows().getPartitions();
+        peers = input.rows().getPeerGroups();
+        starts = computeBoundaries(frame.start(), false);
+        ends = computeBoundaries(frame.end(), true);
     }
 
     /** Writes the start and the exclusive end of each of three ascending, possibly empty, ranges to {@code ranges}. */
     void getRanges(int row, int[] ranges) {
-        int start = starts[row];
-        int end = Math.max(start, ends[row]);
+        int start = starts[row - page.firstRow()];
+        int end = Math.max(start, ends[row - page.firstRow()]);
         int excludedStart = end;
         int excludedEnd = end;
         if (frame.exclusion() != WindowFrame.Exclusion.NO_OTHERS) {
             boolean excludesPeers = frame.exclusion() != WindowFrame.Exclusion.CURRENT_ROW;
-            excludedStart = Math.clamp(excludesPeers ? rows.peerGroups.getStart(row) : row, start, end);
-            excludedEnd = Math.clamp(excludesPeers ? rows.peerGroups.getEnd(row) : row + 1, start, end);
+            excludedStart = Math.clamp(excludesPeers ? peers.getStart(row) : row, start, end);
+            excludedEnd = Math.clamp(excludesPeers ? peers.getEnd(row) : row + 1, start, end);
         }
         boolean keepsRow = frame.exclusion() == WindowFrame.Exclusion.TIES && row >= start && row < end;
         ranges[0] = start;
@@ -51,23 +57,25 @@ final class FrameRanges {
         ranges[5] = end;
     }
 
-    private int[] computeBoundaries(Bound bound, boolean isEnd, EvaluationContext context) {
+    private int[] computeBoundaries(Bound bound, boolean isEnd) {
         Expression expression = bound.value();
         ColumnVector values = expression == null
                 ? null
-                : ExpressionCompiler.compile(expression, context).evaluate(rows.batch);
-        int[] boundaries = new int[rows.batch.rowCount()];
-        for (int row = 0; row < boundaries.length; row++) {
-            boundaries[row] = switch (bound.kind()) {
-                case UNBOUNDED_PRECEDING -> rows.partitions.getStart(row);
-                case UNBOUNDED_FOLLOWING -> rows.partitions.getEnd(row);
+                : ExpressionCompiler.compile(expression, input.context().getEvaluationContext())
+                        .evaluate(page.batch());
+        int[] boundaries = new int[page.batch().rowCount()];
+        for (int index = 0; index < boundaries.length; index++) {
+            int row = page.firstRow() + index;
+            boundaries[index] = switch (bound.kind()) {
+                case UNBOUNDED_PRECEDING -> partitions.getStart(row);
+                case UNBOUNDED_FOLLOWING -> partitions.getEnd(row);
                 case CURRENT_ROW -> findByOffset(row, 0, isEnd);
                 case PRECEDING, FOLLOWING -> {
                     Objects.requireNonNull(values);
                     if (frame.unit() == WindowFrame.Unit.RANGE) {
-                        yield findByValue(row, values, bound.kind(), isEnd);
+                        yield findByValue(row, values, bound.kind(), isEnd, index == 0 ? row : boundaries[index - 1]);
                     }
-                    long offset = readOffset((LongVector) values, row, isEnd);
+                    long offset = readOffset((LongVector) values, index, isEnd);
                     yield findByOffset(row, bound.kind() == BoundKind.PRECEDING ? -offset : offset, isEnd);
                 }
             };
@@ -76,13 +84,13 @@ final class FrameRanges {
     }
 
     private int findByOffset(int row, long offset, boolean isEnd) {
-        int partitionStart = rows.partitions.getStart(row);
-        int partitionEnd = rows.partitions.getEnd(row);
+        int partitionStart = partitions.getStart(row);
+        int partitionEnd = partitions.getEnd(row);
         long distance = offset + (isEnd ? 1 : 0);
         if (frame.unit() == WindowFrame.Unit.ROWS) {
             return Math.clamp(row + distance, partitionStart, partitionEnd);
         }
-        WindowRows.Runs peers = rows.peerGroups;
+
         return peers.getRunStart(Math.clamp(
                 peers.getRunIndex(row) + distance,
                 peers.getRunIndex(partitionStart),
@@ -90,41 +98,38 @@ final class FrameRanges {
     }
 
     /** Returns the first row that sorts at the bound's value or, for an end, after it. */
-    private int findByValue(int row, ColumnVector values, BoundKind kind, boolean isEnd) {
-        SortKey key = rows.orderKeys.getFirst();
-        ColumnVector keys = rows.batch.columns()[key.column()];
-        if (keys.isNull(row)) {
+    private int findByValue(int row, ColumnVector values, BoundKind kind, boolean isEnd, int previousBoundary) {
+        SortKey key = input.orderKeys().getFirst();
+        int index = row - page.firstRow();
+        if (page.batch().columns()[key.column()].isNull(index)) {
             return findByOffset(row, 0, isEnd);
         }
-        if (values.isNull(row)) {
+        if (values.isNull(index)) {
             throw createNullOffsetError(isEnd);
         }
-        int ownOrder = compareWithBound(key, row, values, row);
+        int ownOrder = compareWithBound(key, row, values, index);
         if (kind == BoundKind.PRECEDING ? ownOrder < 0 : ownOrder > 0) {
             throw new LivemirrorException(
                     SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
                     "invalid preceding or following size in window function");
         }
-        int low = rows.partitions.getStart(row);
-        int high = rows.partitions.getEnd(row);
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            int order = compareWithBound(key, middle, values, row);
-            if (order < 0 || (order == 0 && isEnd)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        int start = partitions.getStart(row);
+        int end = partitions.getEnd(row);
+        return RowSearch.findFirstNear(start, end, Math.clamp(previousBoundary, start, end), candidate -> {
+            int order = compareWithBound(key, candidate, values, index);
+            return isEnd ? order > 0 : order >= 0;
+        });
     }
 
-    private int compareWithBound(SortKey key, int keyRow, ColumnVector values, int valueRow) {
-        ColumnVector keys = rows.batch.columns()[key.column()];
-        if (keys.isNull(keyRow)) {
+    private int compareWithBound(SortKey key, int keyRow, ColumnVector values, int valueIndex) {
+        Page keyPage = input.rows().findPage(keyRow);
+        ColumnVector keys = keyPage.batch().columns()[key.column()];
+        int keyIndex = keyRow - keyPage.firstRow();
+        if (keys.isNull(keyIndex)) {
             return key.isNullsFirst() ? -1 : 1;
         }
-        int order = ValueOrder.compare(rows.types.get(key.column()).removeModifiers(), keys, keyRow, values, valueRow);
+        int order = ValueOrder.compare(
+                input.types().get(key.column()).removeModifiers(), keys, keyIndex, values, valueIndex);
         return key.isDescending() ? -order : order;
     }
 

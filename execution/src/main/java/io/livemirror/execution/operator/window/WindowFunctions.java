@@ -6,40 +6,30 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
-import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.plan.AggregateCall;
+import io.livemirror.execution.operator.window.WindowRows.Page;
 import io.livemirror.execution.plan.WindowCall;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
-/** Evaluates one window call for all of some {@link WindowRows}. */
+/** Evaluates a window call that is not an aggregate, for one page of {@link WindowRows}. */
 final class WindowFunctions {
     private static final int NO_ROW = -1;
 
     private final WindowCall call;
-    private final WindowRows rows;
-    private final WindowRows.Runs partitions;
-    private final WindowRows.Runs peers;
-    private final OperatorContext context;
+    private final WindowInput input;
+    private final Page page;
+    private final Runs partitions;
+    private final Runs peers;
 
-    private WindowFunctions(WindowCall call, WindowRows rows, OperatorContext context) {
+    WindowFunctions(WindowCall call, WindowInput input, Page page) {
         this.call = call;
-        this.rows = rows;
-        this.context = context;
-        partitions = rows.partitions;
-        peers = rows.peerGroups;
+        this.input = input;
+        this.page = page;
+        partitions = input.rows().getPartitions();
+        peers = input.rows().getPeerGroups();
     }
 
-    static ColumnVector evaluateCall(WindowCall call, WindowRows rows, OperatorContext context) {
-        WindowFunctions functions = new WindowFunctions(call, rows, context);
-        AggregateCall aggregate = call.aggregate();
-        return aggregate == null
-                ? functions.evaluateFunction()
-                : new FrameAggregator(aggregate, rows.batch, rows.types, context)
-                        .aggregateFrames(functions.computeFrames());
-    }
-
-    private ColumnVector evaluateFunction() {
+    ColumnVector evaluateFunction() {
         return switch (call.functionName()) {
             case "row_number" -> computeLongs(row -> row - partitions.getStart(row) + 1L);
             case "rank" -> computeLongs(row -> peers.getStart(row) - partitions.getStart(row) + 1L);
@@ -59,15 +49,18 @@ final class WindowFunctions {
     }
 
     private ColumnVector computeTiles() {
-        LongVector tileCounts = (LongVector) getArgument(0);
-        VectorBuilder results = new VectorBuilder(call.resultType(), rows.batch.rowCount());
-        for (int row = 0; row < rows.batch.rowCount(); row++) {
+        VectorBuilder results =
+                new VectorBuilder(call.resultType(), page.batch().rowCount());
+        for (int row = page.firstRow(); row < page.getEndRow(); row++) {
             int start = partitions.getStart(row);
-            if (tileCounts.isNull(start)) {
+            Page startPage = input.rows().findPage(start);
+            LongVector tileCounts = (LongVector) getArgument(startPage, 0);
+            if (tileCounts.isNull(start - startPage.firstRow())) {
                 results.appendNull();
                 continue;
             }
-            long tileCount = readPositive(tileCounts, start, SqlState.INVALID_ARGUMENT_FOR_NTILE);
+            long tileCount =
+                    readPositive(tileCounts, start - startPage.firstRow(), SqlState.INVALID_ARGUMENT_FOR_NTILE);
             long smallSize = getPartitionSize(row) / tileCount;
             long largeTileCount = getPartitionSize(row) % tileCount;
             int position = row - start;
@@ -81,17 +74,18 @@ final class WindowFunctions {
 
     private ColumnVector computeShiftedValues(int direction) {
         int argumentCount = call.argumentColumns().size();
-        LongVector offsets =
-                argumentCount > 1 ? (LongVector) getArgument(1) : Vectors.repeatLong(1, rows.batch.rowCount());
-        VectorBuilder results = new VectorBuilder(call.resultType(), rows.batch.rowCount());
-        for (int row = 0; row < rows.batch.rowCount(); row++) {
-            long target = row + direction * offsets.values()[row];
-            if (offsets.isNull(row)) {
+        int rowCount = page.batch().rowCount();
+        LongVector offsets = argumentCount > 1 ? (LongVector) getArgument(page, 1) : Vectors.repeatLong(1, rowCount);
+        VectorBuilder results = new VectorBuilder(call.resultType(), rowCount);
+        for (int index = 0; index < rowCount; index++) {
+            int row = page.firstRow() + index;
+            long target = row + direction * offsets.values()[index];
+            if (offsets.isNull(index)) {
                 results.appendNull();
             } else if (target >= partitions.getStart(row) && target < partitions.getEnd(row)) {
-                results.appendValue(getArgument(0), (int) target);
+                appendFirstArgument((int) target, results);
             } else if (argumentCount > 2) {
-                results.appendValue(getArgument(2), row);
+                results.appendValue(getArgument(page, 2), index);
             } else {
                 results.appendNull();
             }
@@ -100,31 +94,43 @@ final class WindowFunctions {
     }
 
     private ColumnVector computeFrameValues() {
-        FrameRanges frames = computeFrames();
+        FrameRanges frames = new FrameRanges(call.frame(), input, page);
         int[] ranges = new int[FrameRanges.BOUNDARY_COUNT];
-        // Selecting shares the bytes of a value that many frames repeat. The row after the last is null.
-        int rowCount = rows.batch.rowCount();
-        VectorBuilder values = new VectorBuilder(call.resultType(), rowCount + 1);
-        values.appendAll(getArgument(0), rowCount);
+        // Selecting shares the bytes of a value that consecutive frames repeat.
+        VectorBuilder values = new VectorBuilder(call.resultType());
         values.appendNull();
-        int[] targets = new int[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            frames.getRanges(row, ranges);
-            int target = findFrameRow(ranges, getFramePosition(row, ranges));
-            targets[row] = target == NO_ROW ? rowCount : target;
+        int[] valueIndexes = new int[page.batch().rowCount()];
+        int previousTarget = NO_ROW;
+        for (int index = 0; index < valueIndexes.length; index++) {
+            frames.getRanges(page.firstRow() + index, ranges);
+            int target = findFrameRow(ranges, getFramePosition(index, ranges));
+            if (target != NO_ROW && target != previousTarget) {
+                appendFirstArgument(target, values);
+                previousTarget = target;
+            }
+            valueIndexes[index] = target == NO_ROW ? 0 : values.getRowCount() - 1;
         }
-        return values.build().select(targets, rowCount);
+        return values.build().select(valueIndexes, valueIndexes.length);
+    }
+
+    private void appendFirstArgument(int row, VectorBuilder results) {
+        Page rowPage = input.rows().findPage(row);
+        results.appendValue(getArgument(rowPage, 0), row - rowPage.firstRow());
     }
 
     /** Returns the 0-based position in the frame of the row that the call reads, or a negative value for none. */
-    private long getFramePosition(int row, int[] ranges) {
+    private long getFramePosition(int index, int[] ranges) {
         return switch (call.functionName()) {
             case "first_value" -> 0;
             case "last_value" -> ranges[1] - ranges[0] + ranges[3] - ranges[2] + ranges[5] - ranges[4] - 1;
             default ->
-                getArgument(1).isNull(row)
+                getArgument(page, 1).isNull(index)
                         ? NO_ROW
-                        : readPositive((LongVector) getArgument(1), row, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE) - 1;
+                        : readPositive(
+                                        (LongVector) getArgument(page, 1),
+                                        index,
+                                        SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE)
+                                - 1;
         };
     }
 
@@ -148,18 +154,14 @@ final class WindowFunctions {
         return values.values()[row];
     }
 
-    private FrameRanges computeFrames() {
-        return new FrameRanges(call.frame(), rows, context.getEvaluationContext());
-    }
-
     private ColumnVector computeLongs(IntToLongFunction function) {
-        long[] values = new long[rows.batch.rowCount()];
-        Arrays.setAll(values, function);
+        long[] values = new long[page.batch().rowCount()];
+        Arrays.setAll(values, index -> function.applyAsLong(page.firstRow() + index));
         return new LongVector(values, null);
     }
 
-    private ColumnVector getArgument(int argumentIndex) {
-        return rows.batch.columns()[call.argumentColumns().get(argumentIndex)];
+    private ColumnVector getArgument(Page rowPage, int argumentIndex) {
+        return rowPage.batch().columns()[call.argumentColumns().get(argumentIndex)];
     }
 
     private int getPartitionSize(int row) {
