@@ -226,7 +226,9 @@ final class SourceSender {
                                             options.outageTimeout().toSeconds(),
                                             isEnded ? "no leader" : cause)));
                 } else {
-                    var _ = eventLoop.schedule(() -> connect(leaderAddress), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                    // The end of a stream that worked is a handover or a crash, and a delay would only add to the lag.
+                    long delayMillis = hasStreamed ? 0 : RETRY_DELAY_MILLIS;
+                    var _ = eventLoop.schedule(() -> connect(leaderAddress), delayMillis, TimeUnit.MILLISECONDS);
                 }
             }
         }

@@ -5,6 +5,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
+import io.livemirror.execution.scheduler.ThreadPriority;
 import io.livemirror.log.loop.AffinityPool;
 import io.livemirror.log.loop.EventLoop;
 import io.livemirror.log.raft.RaftGroup;
@@ -23,7 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,8 +40,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs this node's replicas of all sources, following the catalog's placement. Thread-safe.
  *
- * <p>One log thread owns all replication state, one thread writes the write-ahead log, a pool replays, and two more
- * pools make the blocking reads of the log and the object store.
+ * <p>One log thread owns all replication state, one thread writes the write-ahead log, a pool replays, another
+ * replays backlogs, and two more make the blocking reads of the log and the object store.
  */
 public final class SourceHost implements IngestService, ServingStores, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceHost.class);
@@ -52,6 +55,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     private final ExecutorService writeExecutor;
     private final ExecutorService readExecutor;
     private final ExecutorService restoreExecutor;
+    private final ExecutorService catchUpExecutor;
     private final AffinityPool replayPool;
     private final SourceNode node;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -72,7 +76,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         loop = new EventLoop("log", options.minimumCycle().toNanos(), onFailure);
         writeExecutor = createPool("log-write-", 1, onFailure);
         readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
-        restoreExecutor = createPool("restore-", RESTORE_THREAD_COUNT, onFailure);
+        restoreExecutor = createLowPriorityPool("restore-", RESTORE_THREAD_COUNT, onFailure);
+        catchUpExecutor = createLowPriorityPool("catch-up-", options.replayThreadCount(), onFailure);
         replayPool = new AffinityPool(
                 options.replayThreadCount(), MAX_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));
         WalEnvironment environment = new WalEnvironment(
@@ -84,7 +89,14 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 writeExecutor,
                 readExecutor);
         node = new SourceNode(
-                options, environment, transport, catalogs, storage, replayPool::createSerialExecutor, restoreExecutor);
+                options,
+                environment,
+                transport,
+                catalogs,
+                storage,
+                replayPool::createSerialExecutor,
+                catchUpExecutor,
+                restoreExecutor);
     }
 
     /**
@@ -198,6 +210,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         }
         List.of(restoreExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
         replayPool.close();
+        catchUpExecutor.close();
         try {
             node.getLog().close();
         } catch (IOException e) {
@@ -228,6 +241,24 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     private static ExecutorService createPool(String namePrefix, int threadCount, Consumer<Throwable> onFailure) {
         return Executors.newFixedThreadPool(threadCount, createThreadFactory(namePrefix, onFailure));
+    }
+
+    /** Rebuilding a replica takes every core that it can get, which must not delay the replicas that are serving. */
+    private static ExecutorService createLowPriorityPool(
+            String namePrefix, int threadCount, Consumer<Throwable> onFailure) {
+        ThreadFactory factory = createThreadFactory(namePrefix, onFailure);
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                worker -> factory.newThread(() -> {
+                    ThreadPriority.lowerCurrentThread();
+                    worker.run();
+                }),
+                // A store's background job can end after the host has closed.
+                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     private static ThreadFactory createThreadFactory(String namePrefix, Consumer<Throwable> onFailure) {

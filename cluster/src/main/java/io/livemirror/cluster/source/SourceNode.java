@@ -62,6 +62,7 @@ public final class SourceNode implements IngestService, ServingStores {
             CatalogService catalogs,
             StorageEngine storage,
             Supplier<Executor> replayExecutors,
+            Executor catchUpExecutor,
             Executor restoreExecutor)
             throws IOException {
         logExecutor = environment.logExecutor();
@@ -77,6 +78,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 environment.random(),
                 logExecutor,
                 replayExecutors,
+                catchUpExecutor,
                 restoreExecutor,
                 options.checkpointInterval());
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());

@@ -118,6 +118,9 @@ final class SourceReplica {
         }
         keepingUp = publishedStore != null
                 && (tail != null || backlogBytes < (keepingUp ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES));
+        if (session != null) {
+            session.setLive(keepingUp || tail != null);
+        }
         long fedIndex = session == null ? group.getCommitIndex() : session.getFedIndex();
         group.setApplicationState(keepingUp, keepingUp && backlogBytes > BACKPRESSURE_BACKLOG_BYTES, fedIndex);
         ingest.process(tail, savedIndex);

@@ -21,10 +21,10 @@ public final class EntryReader {
     }
 
     /**
-     * Returns a prefix of the entries from {@code firstIndex} to {@code lastIndex}. An empty result means that a disk
-     * read is in progress; the group is processed again when it completes.
+     * Returns a prefix of the entries from {@code firstIndex} to {@code lastIndex}, of about a quarter of {@code
+     * windowBytes}. An empty result means that a disk read is in progress; the group is processed again when it completes.
      */
-    public List<LogEntry> read(long firstIndex, long lastIndex) {
+    public List<LogEntry> read(long firstIndex, long lastIndex, int windowBytes) {
         GroupLog log = group.getLog();
         List<LogEntry> loaded = loadedEntries;
         loadedEntries = List.of();
@@ -42,7 +42,7 @@ public final class EntryReader {
         for (long index = firstIndex;
                 index <= lastIndex
                         && (!cached || table.isCached(index))
-                        && log.countBytes(firstIndex - 1, index - 1) <= group.getWindowBytes() / 4;
+                        && log.countBytes(firstIndex - 1, index - 1) <= windowBytes / 4;
                 index++) {
             entries.add(table.getEntry(index));
         }

@@ -22,6 +22,9 @@ final class FollowerProgress {
     long acknowledgedSequence;
     long contactNanos;
     boolean responsive = true;
+    /** Whether it lacks entries that were committed a heartbeat interval ago. */
+    boolean lagging;
+
     int flags;
     long incarnation;
 
@@ -36,6 +39,8 @@ final class FollowerProgress {
 
     /** For how many of those it has also been serving. */
     int servingTickCount;
+    /** For how many heartbeat intervals its write delay has been much lower than the leader's. */
+    int fasterTickCount;
 
     FollowerProgress(int nodeId, EntryReader reader, long lastIndex, long nowNanos) {
         this.nodeId = nodeId;

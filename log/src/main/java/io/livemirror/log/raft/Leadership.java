@@ -13,6 +13,7 @@ final class Leadership {
     private final GroupLog log;
     private final List<FollowerProgress> followers = new ArrayList<>();
     private final MembershipController controller;
+    private final LeadershipTransfer transfer;
     private final long firstIndex;
     private long lastSequence;
     private long previousTickCommitIndex;
@@ -22,7 +23,8 @@ final class Leadership {
         this.group = group;
         this.node = node;
         this.log = log;
-        controller = new MembershipController(group, node, followers);
+        controller = new MembershipController(group, followers);
+        transfer = new LeadershipTransfer(group, node, followers);
         firstIndex = log.getLastIndex() + 1;
         refreshFollowers();
         appendMembership(voterIds);
@@ -41,7 +43,11 @@ final class Leadership {
     }
 
     boolean isTransferring() {
-        return controller.isTransferring();
+        return transfer.isInProgress();
+    }
+
+    int getSuccessorId() {
+        return transfer.getNotifiedSuccessorId();
     }
 
     boolean hasBackpressure() {
@@ -124,7 +130,7 @@ final class Leadership {
         for (FollowerProgress follower : followers) {
             replicateTo(follower);
         }
-        controller.continueTransfer();
+        transfer.continueTransfer();
     }
 
     /** Runs the timers, and returns false if this member must resign. */
@@ -144,16 +150,20 @@ final class Leadership {
             follower.servingTickCount = follower.hasFlag(MemberFlags.SERVING)
                     ? Math.min(follower.servingTickCount + 1, follower.currentTickCount)
                     : 0;
+            follower.lagging = follower.matchIndex < previousTickCommitIndex;
+            if (follower.lagging) {
+                node.getCatchUpWindows().addLaggingMember(follower.nodeId);
+            }
             reachableVoterCount += isVoter(follower) && silenceNanos < timeoutNanos * 5 / 4 ? 1 : 0;
         }
         previousTickCommitIndex = commitIndex;
-        if (commitIndex >= log.getMembershipIndex()) {
+        if (commitIndex >= log.getMembershipIndex() && !transfer.isInProgress()) {
             List<Integer> voterIds = controller.chooseNextVoters();
             if (voterIds != null) {
                 appendMembership(voterIds);
             }
         }
-        controller.considerTransfer();
+        transfer.considerTransfer();
 
         return reachableVoterCount >= computeMajority();
     }
@@ -224,10 +234,13 @@ final class Leadership {
         }
         // A member that stored its own uncommitted removal could have the longest log and be unable to campaign.
         long lastIndex = isVoter(follower) ? log.getLastIndex() : group.getCommitIndex();
+        int windowBytes = follower.lagging
+                ? Math.min(group.getWindowBytes(), node.getCatchUpWindows().getWindowBytes(follower.nodeId))
+                : group.getWindowBytes();
         while (follower.responsive
                 && follower.nextIndex <= lastIndex
-                && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1) < group.getWindowBytes()) {
-            List<LogEntry> entries = follower.reader.read(follower.nextIndex, lastIndex);
+                && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1) < windowBytes) {
+            List<LogEntry> entries = follower.reader.read(follower.nextIndex, lastIndex, windowBytes);
             if (entries.isEmpty()) {
                 break;
             }

@@ -1,6 +1,6 @@
 package io.livemirror.log.raft;
 
-/** The conditions that a member reports to its leader, as bits of an int. */
+/** The conditions that a member reports to its leader, as bits of an int. The high half is its write delay. */
 final class MemberFlags {
     /** It has not lost any state that it promised, so it counts in quorums. */
     static final int CONFIRMED = 1;
@@ -17,7 +17,21 @@ final class MemberFlags {
     /** It is stopping or its disk is stalled. */
     static final int AVOIDS_LEADERSHIP = 1 << 4;
 
+    /** It has recently given up leaderships because it was slow. */
+    static final int DEMOTED = 1 << 5;
+
+    private static final int DELAY_SHIFT = 16;
+    private static final long DELAY_UNIT_NANOS = 250_000;
+
     private MemberFlags() {}
+
+    static int encodeDelay(long delayNanos) {
+        return (int) Math.min(Math.ceilDiv(delayNanos, DELAY_UNIT_NANOS), Short.MAX_VALUE) << DELAY_SHIFT;
+    }
+
+    static long decodeDelayNanos(int flags) {
+        return (flags >>> DELAY_SHIFT) * DELAY_UNIT_NANOS;
+    }
 
     static boolean contains(int flags, int flag) {
         return (flags & flag) != 0;

@@ -114,6 +114,11 @@ public final class RaftGroup {
         return following != null && leaderKnown ? following.leaderId : 0;
     }
 
+    /** Returns the member that this leader has told to take over, or 0. */
+    public int getSuccessorId() {
+        return leadership == null ? 0 : leadership.getSuccessorId();
+    }
+
     /** Like {@link #getLeaderId}, but returns 0 if the leader has been silent, as it may be about to be replaced. */
     public int getResponsiveLeaderId() {
         return leadership == null && elections.hasMissedHeartbeats() ? 0 : getLeaderId();

@@ -34,12 +34,17 @@ public final class ReplicatedLog implements Closeable {
     private final Int2ObjectHashMap<RaftGroup> groups = new Int2ObjectHashMap<>();
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
+    private final CatchUpWindows catchUpWindows = new CatchUpWindows();
+    private final WriteDelayMonitor writeDelays;
+    private final TransferSchedule transferSchedule;
     private IntConsumer unknownGroupHandler = _ -> {};
     private long nextTickNanos;
     private long nextDeadlineNanos;
     private long entryCount;
     private boolean stopping;
     private boolean diskStalled;
+    /** Changes only at a tick, because each change makes every follower send a message. */
+    private int speedFlags;
 
     /**
      * Recovers the write-ahead log. Each recovered group must be opened or dropped before the first cycle.
@@ -55,6 +60,8 @@ public final class ReplicatedLog implements Closeable {
         outbox = new Outbox(transport);
         nextTickNanos = getNowNanos();
         nextDeadlineNanos = nextTickNanos;
+        writeDelays = new WriteDelayMonitor(nextTickNanos);
+        transferSchedule = new TransferSchedule(nextTickNanos);
         transport.register(Channel.LOG, new Receiver());
     }
 
@@ -162,7 +169,9 @@ public final class ReplicatedLog implements Closeable {
     }
 
     int computeFlags() {
-        return (isFull() ? MemberFlags.LOG_FULL : 0) | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0);
+        return (isFull() ? MemberFlags.LOG_FULL : 0)
+                | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0)
+                | speedFlags;
     }
 
     int getWindowBytes() {
@@ -201,12 +210,23 @@ public final class ReplicatedLog implements Closeable {
         return outbox;
     }
 
+    CatchUpWindows getCatchUpWindows() {
+        return catchUpWindows;
+    }
+
+    TransferSchedule getTransferSchedule() {
+        return transferSchedule;
+    }
+
     private boolean isFull() {
         return wal.getLiveBytes() > options.budgetBytes() || entryCount > options.maxEntryCount();
     }
 
     private void tick() {
         diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
+        speedFlags = MemberFlags.encodeDelay(writeDelays.getDelayNanos())
+                | (transferSchedule.isDemoted(getNowNanos()) ? MemberFlags.DEMOTED : 0);
+        catchUpWindows.clear();
         entryCount = 0;
         long firstPosition = wal.getEndPosition();
         for (RaftGroup group : groups.values()) {
@@ -241,6 +261,11 @@ public final class ReplicatedLog implements Closeable {
     }
 
     private final class DurabilityListener implements WriteAheadLog.Listener {
+        @Override
+        public void onWriteCompleted(long durationNanos) {
+            writeDelays.recordWrite(durationNanos, getNowNanos());
+        }
+
         @Override
         public void onEntryDurable(WalRecord.Entry record, long position) {
             RaftGroup group = groups.get(record.groupId());

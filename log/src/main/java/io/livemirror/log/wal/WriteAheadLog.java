@@ -41,6 +41,9 @@ public final class WriteAheadLog implements Closeable {
         void onEntryDurable(WalRecord.Entry record, long position);
 
         void onStateDurable(int groupId);
+
+        /** Reports the time from the start of a write until the log thread learned of its completion. */
+        default void onWriteCompleted(long durationNanos) {}
     }
 
     /**
@@ -181,6 +184,7 @@ public final class WriteAheadLog implements Closeable {
     }
 
     private void completeWrite(List<WalRecord> records, long[] positions, Listener listener) {
+        listener.onWriteCompleted(getWriteAgeNanos());
         writing = false;
         durableRecordCount += records.size();
         for (int index = 0; index < records.size(); index++) {

@@ -44,8 +44,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -120,6 +120,7 @@ final class Node {
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));
+        Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
         addService(Balancer.start(
                 catalogs,
                 transport,
@@ -127,9 +128,17 @@ final class Node {
 
         startListeners(
                 catalogs, host, sql, new NodeMetrics(catalogs, host, storage, queries, sql, config.memoryBytes()));
+        // A client that is refused tries another node. One that is accepted now would wait for seconds.
+        waitUntilReady(host);
+        warmup.finish();
+        addService(new PgwireServer(
+                sql,
+                new PgwireOptions(
+                        config.createListenAddress(config.node().sqlPort()),
+                        createTls(SecurityDirectory::createJdkListenerTls),
+                        security != null)));
         // Stops first, while the ingest port can still redirect senders to the new leaders.
         addService(host::transferLeaderships);
-        Warmup.start(catalogs.getCatalog(), sql);
     }
 
     private ObjectStore openObjectStore(DataDirectory directory) throws IOException {
@@ -175,9 +184,11 @@ final class Node {
 
     private StorageEngine openStorage(DataDirectory directory, ObjectStore objectStore) throws IOException {
         // Half of these threads wait for the object store at any time.
-        Executor background = Executors.newFixedThreadPool(
+        ThreadPoolExecutor background = (ThreadPoolExecutor) Executors.newFixedThreadPool(
                 Math.clamp(coreCount, 4, 16),
                 Thread.ofPlatform().name("storage-", 0).daemon().factory());
+        // A thread that started on demand could inherit the low priority of a replica that is catching up.
+        background.prestartAllCoreThreads();
         return new LocalStorageEngine(
                 StorageConfiguration.createDefault(directory.resolve("storage-spill"), memory.storageBytes()),
                 Disk.LOCAL,
@@ -207,13 +218,6 @@ final class Node {
                         metrics::scrape,
                         sql,
                         new Administration(catalogs, host::recoverSource))));
-        addService(new PgwireServer(
-                sql,
-                new PgwireOptions(
-                        config.createListenAddress(node.sqlPort()),
-                        createTls(SecurityDirectory::createJdkListenerTls),
-                        security != null)));
-        waitUntilReady(host);
     }
 
     private static void waitUntilReady(SourceHost host) {

@@ -4,8 +4,12 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.encoding.KernelWarmup;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.pgwire.session.SqlService;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,23 +22,53 @@ final class Warmup {
             WHERE now() - a * interval '1 minute' < now() AND b::text <> ''
             GROUP BY 1 ORDER BY 2 DESC LIMIT 3""";
 
-    private Warmup() {}
+    private static final Map<String, String> SETTINGS =
+            Map.of("application_name", "warm-up", "statement_timeout", "5s");
 
-    static void start(Catalog catalog, SqlService sql) {
-        Thread.ofPlatform().daemon().name("warmup").start(() -> {
-            catalog.roles().values().stream()
-                    .filter(RoleDefinition::canLogin)
-                    .findFirst()
-                    .ifPresent(role -> runQuery(sql, role));
-            KernelWarmup.compileKernels();
-        });
+    private final Catalog catalog;
+    private final SqlService sql;
+    private final CompletableFuture<Boolean> firstQuery = new CompletableFuture<>();
+
+    private Warmup(Catalog catalog, SqlService sql) {
+        this.catalog = catalog;
+        this.sql = sql;
     }
 
-    private static void runQuery(SqlService sql, RoleDefinition role) {
+    static Warmup start(Catalog catalog, SqlService sql) {
+        Warmup warmup = new Warmup(catalog, sql);
+        Thread.ofPlatform().daemon().name("warmup").start(() -> {
+            warmup.firstQuery.complete(warmup.runQuery(QUERY));
+            KernelWarmup.compileKernels();
+        });
+        return warmup;
+    }
+
+    /**
+     * Runs one distributed query, which also connects to the other nodes. Returns at once in a cluster without data,
+     * where no client is waiting for a fast answer.
+     */
+    void finish() {
+        if (catalog.sources().isEmpty() || catalog.tables().isEmpty()) {
+            return;
+        }
+        firstQuery.join();
+        TableSchema table = catalog.tables().values().iterator().next().schema();
+        runQuery("SELECT count(*), now() FROM (SELECT * FROM %s.%s LIMIT 1) first_row"
+                .formatted(
+                        PostgresNames.quoteIdentifier(table.schemaName()),
+                        PostgresNames.quoteIdentifier(table.name())));
+    }
+
+    private boolean runQuery(String query) {
         try {
-            sql.runScript(role.name(), Map.of("application_name", "warm-up"), QUERY, 1);
+            catalog.roles().values().stream()
+                    .filter(RoleDefinition::canLogin)
+                    .max(Comparator.comparing(RoleDefinition::administrator))
+                    .ifPresent(role -> sql.runScript(role.name(), SETTINGS, query, 1));
+            return true;
         } catch (LivemirrorException e) {
-            LOGGER.warn("The warm-up query failed: {}", e.getMessage());
+            LOGGER.info("A warm-up query ended early: {}", e.getMessage());
+            return false;
         }
     }
 }

@@ -99,6 +99,10 @@ public final class IngestCoordinator {
         if (stream == null) {
             return;
         }
+        if (group.getSuccessorId() != 0) {
+            // The sender reconnects while the successor holds its election.
+            stream.redirect(group.getSuccessorId());
+        }
         int leaderId = group.getResponsiveLeaderId();
         if (tail != null) {
             leaderKnownMicros = clock.getMicros();

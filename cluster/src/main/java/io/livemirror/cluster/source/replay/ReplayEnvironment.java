@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
  * What replay runs on.
  *
  * @param replayExecutors creates the serial executor of one store's single-writer work, which never blocks
+ * @param catchUpExecutor runs that work at a low priority, for a store that is catching up
  * @param restoreExecutor runs blocking object store calls
  * @param checkpointInterval how often a source with changes writes a checkpoint
  */
@@ -20,5 +21,6 @@ public record ReplayEnvironment(
         RandomGenerator random,
         Executor logExecutor,
         Supplier<Executor> replayExecutors,
+        Executor catchUpExecutor,
         Executor restoreExecutor,
         Duration checkpointInterval) {}

@@ -93,6 +93,11 @@ public final class ReplaySession {
         }
     }
 
+    /** Replay starts at a low priority. While {@code isLive}, because queries or a sender wait for it, it has a normal one. */
+    public void setLive(boolean isLive) {
+        replayer.setLive(isLive);
+    }
+
     /** Returns the store once it holds everything that was saved before its restore began, or else null. */
     public @Nullable SourceStore findCurrentStore() {
         return applying && appliedIndex >= catchUpIndex ? store : null;
@@ -159,7 +164,7 @@ public final class ReplaySession {
     private void feedEntries(@Nullable LogTail tail) {
         while (fedIndex < committed.getBoundaryIndex()
                 && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
-            List<LogEntry> entries = reader.read(fedIndex + 1, committed.getBoundaryIndex());
+            List<LogEntry> entries = reader.read(fedIndex + 1, committed.getBoundaryIndex(), group.getWindowBytes());
             if (entries.isEmpty()) {
                 return;
             }

@@ -4,6 +4,7 @@ import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.log.loop.SerialExecutor;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
@@ -31,6 +32,7 @@ final class Replayer implements StoreListener {
     private final Queue<Work> queuedWork = new ArrayDeque<>();
     private final AtomicBoolean runScheduled = new AtomicBoolean();
     private @Nullable SourceStore store;
+    private volatile boolean isLive;
     private boolean closed;
     private long appliedIndex;
     private boolean insideTransaction;
@@ -69,7 +71,8 @@ final class Replayer implements StoreListener {
         this.sourceId = sourceId;
         this.environment = environment;
         this.listener = listener;
-        executor = environment.replayExecutors().get();
+        Executor liveExecutor = environment.replayExecutors().get();
+        executor = new SerialExecutor(task -> (isLive ? liveExecutor : environment.catchUpExecutor()).execute(task));
         appliedIndex = restoredIndex;
     }
 
@@ -89,6 +92,10 @@ final class Replayer implements StoreListener {
                 report(() -> listener.onFailed(e));
             }
         });
+    }
+
+    void setLive(boolean newIsLive) {
+        isLive = newIsLive;
     }
 
     void submit(Work work) {

@@ -77,6 +77,7 @@ final class SimulatedProcess {
                 catalogs,
                 new TrackingEngine(),
                 () -> new SerialExecutor(createExecutor(() -> node.maximumReplayNanos)),
+                createExecutor(() -> node.maximumReplayNanos),
                 backgroundExecutor);
         scheduleCycle(0);
     }

@@ -1,0 +1,88 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When leaderships move between two healthy replicas. Node 1 is the preferred leader of all sources. */
+class LeaderChoiceTest {
+    private static final int SOURCE_COUNT = 4;
+    private static final long SLOW_WRITE_NANOS = 20 * Scheduler.MILLISECOND;
+
+    private final SimulatedCluster cluster = new SimulatedCluster(3, 3);
+    private final Scheduler scheduler = cluster.scheduler;
+    private final SimulatedNode preferred = cluster.getNode(1);
+
+    @BeforeEach
+    void startSources() {
+        IntStream.range(0, SOURCE_COUNT)
+                .forEach(_ -> cluster.moveSource(cluster.addSender().sourceId, List.of(1, 2, 3)));
+        cluster.waitUntil("the preferred node leads", cluster::isSettled);
+        scheduler.runFor(6 * Scheduler.SECOND);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void slowLeaderGivesUpItsSourcesUntilItIsFastAgain() {
+        preferred.maximumWriteNanos = SLOW_WRITE_NANOS;
+        scheduler.runFor(8 * Scheduler.SECOND);
+        assertThat(countPreferredLeaderships()).isZero();
+        int leadershipCount = cluster.logChecker.countLeaderships();
+        scheduler.runFor(45 * Scheduler.SECOND);
+        assertThat(cluster.logChecker.countLeaderships()).isEqualTo(leadershipCount);
+        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void nodeThatIsSlowOnlyWhileItLeadsWaitsLongerEachTime() {
+        assertThat(measureDemotionSeconds()).isBetween(28L, 32L);
+        assertThat(measureDemotionSeconds()).isBetween(58L, 62L);
+    }
+
+    @Test
+    void briefOrCommonSlownessMovesNothing() {
+        int leadershipCount = cluster.logChecker.countLeaderships();
+        preferred.maximumWriteNanos = 300 * Scheduler.MILLISECOND;
+        scheduler.runFor(Scheduler.SECOND / 2);
+        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+        scheduler.runFor(6 * Scheduler.SECOND);
+        cluster.nodes.forEach(node -> node.maximumWriteNanos = SLOW_WRITE_NANOS);
+        scheduler.runFor(15 * Scheduler.SECOND);
+        assertThat(cluster.logChecker.countLeaderships()).isEqualTo(leadershipCount);
+    }
+
+    @Test
+    void restartedNodeGetsItsSourcesBackOneAtATime() {
+        preferred.kill();
+        preferred.start();
+        cluster.waitUntil("a leadership returns", () -> countPreferredLeaderships() > 0);
+        scheduler.runFor(300 * Scheduler.MILLISECOND);
+        assertThat(countPreferredLeaderships()).isEqualTo(1);
+        cluster.checkConvergence();
+    }
+
+    private long measureDemotionSeconds() {
+        scheduler.runFor(6 * Scheduler.SECOND);
+        preferred.maximumWriteNanos = SLOW_WRITE_NANOS;
+        cluster.waitUntil("the slow node leads nothing", () -> countPreferredLeaderships() == 0);
+        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+        long startNanos = scheduler.getNowNanos();
+        scheduler.runUntil(() -> countPreferredLeaderships() > 0, 100 * Scheduler.SECOND);
+        return (scheduler.getNowNanos() - startNanos) / Scheduler.SECOND;
+    }
+
+    private long countPreferredLeaderships() {
+        return cluster.senders.stream()
+                .filter(sender -> preferred.findGroup(sender.sourceId).isLeader())
+                .count();
+    }
+}
