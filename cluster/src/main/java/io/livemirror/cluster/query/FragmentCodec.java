@@ -26,12 +26,17 @@ import io.livemirror.execution.plan.PlanNodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a fragment is sent: a version byte, then length-prefixed parts. They are a {@link Header} in Smile,
@@ -61,7 +66,7 @@ final class FragmentCodec {
 
     // Dashboards repeat their plans, and writing or parsing one costs as much as scanning a small table.
     private final Map<Integer, EncodedHeader> encodedHeaders = new ConcurrentHashMap<>();
-    private final Map<ByteBuffer, Header> cachedHeaders = new ConcurrentHashMap<>();
+    private final Map<UUID, Header> cachedHeaders = new ConcurrentHashMap<>();
 
     /** A fragment without its rows, and the settings of its query. */
     record Header(
@@ -75,9 +80,9 @@ final class FragmentCodec {
 
     record BroadcastHeader(int cteId, int batchCount) {}
 
-    private record EncodedHeader(Header header, byte[] content) {}
+    private record EncodedHeader(Header header, byte[] content, UUID digest, Set<Integer> cachingNodeIds) {}
 
-    ByteBuffer encodeRequest(Gather gather, Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
+    FragmentRequest encodeRequest(Gather gather, Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
         List<BroadcastHeader> broadcasts = new ArrayList<>();
         List<byte[]> parts = new ArrayList<>();
         long broadcastBytes = fragment.broadcasts().values().stream()
@@ -98,7 +103,7 @@ final class FragmentCodec {
         });
         fragment.filters()
                 .forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
-        parts.addFirst(encodeHeader(
+        EncodedHeader header = encodeHeader(
                 gather,
                 new Header(
                         fragment.plan(),
@@ -107,14 +112,21 @@ final class FragmentCodec {
                         runtime.evaluationContext().getTimeZone().getId(),
                         runtime.memory().getLimitBytes(),
                         runtime.isAggregateCacheEnabled(),
-                        runtime.counters() != null)));
+                        runtime.counters() != null));
+        boolean isCacheable = parts.isEmpty() && header.content.length <= MAX_CACHED_HEADER_BYTES;
+        parts.addFirst(header.content);
         ByteBuffer request = ByteBuffer.allocate(1
                         + parts.stream()
                                 .mapToInt(part -> Integer.BYTES + part.length)
                                 .sum())
                 .put(FORMAT_VERSION);
         parts.forEach(part -> request.putInt(part.length).put(part));
-        return request.flip();
+        return new FragmentRequest(request.flip(), isCacheable ? header.digest : null, header.cachingNodeIds);
+    }
+
+    /** Returns whether a fragment of {@code gather} was encoded recently, possibly with other parameters. */
+    boolean hasEncoded(Gather gather) {
+        return encodedHeaders.containsKey(System.identityHashCode(gather));
     }
 
     /** Reads the start of a request. {@link #decodeFragment} reads the rest. */
@@ -125,23 +137,43 @@ final class FragmentCodec {
         }
         byte[] content = new byte[request.getInt()];
         request.get(content);
-        Header header = cachedHeaders.get(ByteBuffer.wrap(content));
+        UUID digest = computeDigest(content);
+        Header header = cachedHeaders.get(digest);
         if (header == null) {
             header = decodeValue(content, new TypeReference<Header>() {});
-            cacheHeader(cachedHeaders, ByteBuffer.wrap(content), header, content);
+            cacheHeader(cachedHeaders, digest, header, content);
         }
         return header;
     }
 
+    /** Returns the header, which is the whole request, with a {@linkplain FragmentRequest#cacheKey key}. */
+    @Nullable
+    Header findHeader(UUID cacheKey) {
+        return cachedHeaders.get(cacheKey);
+    }
+
+    /** A collision would run the wrong plan, so this is the first half of a cryptographic hash. */
+    private static UUID computeDigest(byte[] content) {
+        try {
+            ByteBuffer hash =
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(content));
+            return new UUID(hash.getLong(), hash.getLong());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     /** A cached plan keeps its identity, so that finds the header of its last run without hashing the plan. */
-    private byte[] encodeHeader(Gather gather, Header header) {
+    private EncodedHeader encodeHeader(Gather gather, Header header) {
         EncodedHeader previous = encodedHeaders.get(System.identityHashCode(gather));
         if (previous != null && previous.header.equals(header)) {
-            return previous.content;
+            return previous;
         }
         byte[] content = encodeValue(header);
-        cacheHeader(encodedHeaders, System.identityHashCode(gather), new EncodedHeader(header, content), content);
-        return content;
+        EncodedHeader encoded =
+                new EncodedHeader(header, content, computeDigest(content), ConcurrentHashMap.newKeySet());
+        cacheHeader(encodedHeaders, System.identityHashCode(gather), encoded, content);
+        return encoded;
     }
 
     private static <K, V> void cacheHeader(Map<K, V> cache, K key, V value, byte[] content) {

@@ -12,8 +12,10 @@ import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +35,7 @@ final class FragmentWorker {
         this.node = node;
     }
 
-    void onStart(int gatewayNodeId, long fragmentId, ByteBuffer message) {
+    void onStart(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
         boolean hasFreshnessLimit = message.get() != 0;
         int requestLength = message.getInt();
         FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
@@ -48,7 +50,14 @@ final class FragmentWorker {
         WorkerFragment fragment = new WorkerFragment(
                 key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength, requestMemory);
         fragments.put(key, fragment);
-        fragment.addChunk(0, message);
+        FragmentCodec.Header header = type == MessageType.START_CACHED
+                ? node.codec().findHeader(new UUID(message.getLong(), message.getLong()))
+                : null;
+        if (header == null) {
+            fragment.addChunk(0, message);
+        } else {
+            fragment.startTask(() -> header, ByteBuffer.allocate(0));
+        }
     }
 
     /** Handles a message about a started fragment. */
@@ -120,11 +129,16 @@ final class FragmentWorker {
                 requestChunk(request);
                 return;
             }
+            startTask(() -> node.codec().decodeHeader(request), request.flip());
+        }
+
+        /** {@code headerReader} runs on the query thread, and leaves the rest of the request in {@code request}. */
+        synchronized void startTask(Supplier<FragmentCodec.Header> headerReader, ByteBuffer request) {
             incompleteRequest = null;
             try {
                 // Pinning here, not on a query thread, keeps a wait for a core from outlasting the horizon's grace.
                 PinRegistry.PinnedSources pins = node.pins().pinSources(key.gatewayNodeId, assignment);
-                task.start(() -> runFragment(request.flip(), pins));
+                task.start(() -> runFragment(headerReader, request, pins));
             } catch (RuntimeException e) {
                 requestMemory.close();
                 reportFailure(FragmentFailure.fromThrowable(e));
@@ -154,10 +168,11 @@ final class FragmentWorker {
                     node.transport(), key.gatewayNodeId, key.fragmentId, request.position());
         }
 
-        private void runFragment(ByteBuffer request, PinRegistry.PinnedSources pins) {
+        private void runFragment(
+                Supplier<FragmentCodec.Header> headerReader, ByteBuffer request, PinRegistry.PinnedSources pins) {
             try (pins;
                     requestMemory) {
-                FragmentCodec.Header header = node.codec().decodeHeader(request);
+                FragmentCodec.Header header = headerReader.get();
                 QueryRuntime runtime = node.createRuntime(
                         task,
                         header.memoryLimitBytes(),

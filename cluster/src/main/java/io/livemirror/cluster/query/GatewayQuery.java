@@ -121,7 +121,7 @@ final class GatewayQuery {
                 if (transaction != null) {
                     transaction.adoptSnapshot(snapshot, request.snapshotOptions());
                 }
-                if (transaction != null || gatherCount > 1 || hasLoop || attempt > 1) {
+                if (!readsSourcesOnce() || attempt > 1) {
                     snapshot.renewLeases();
                 }
                 return executePlan(snapshot);
@@ -136,6 +136,10 @@ final class GatewayQuery {
                 services.snapshots.releaseSnapshot(snapshot);
             }
         }
+    }
+
+    private boolean readsSourcesOnce() {
+        return request.transactionSnapshot() == null && gatherCount <= 1 && !hasLoop;
     }
 
     /** The wait for a snapshot can be long, so it comes before admission and holds no permit. */
@@ -177,7 +181,14 @@ final class GatewayQuery {
         if (snapshot != null) {
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
             ReplicaChooser replicas = new ReplicaChooser(node, snapshot.getTimestampMicros(), task);
-            query = new GatherExecution.Query(node, services.remoteFragments, snapshot, replicas, runtime);
+            query = new GatherExecution.Query(
+                    node,
+                    services.remoteFragments,
+                    snapshot,
+                    replicas,
+                    runtime,
+                    request.estimatedRowCounts(),
+                    readsSourcesOnce());
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());
         PlanExecutor.executePlan(

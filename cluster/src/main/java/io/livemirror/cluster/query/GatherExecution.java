@@ -15,8 +15,10 @@ import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.execution.operator.StreamingSink;
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.TableScans;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,8 +26,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,9 @@ final class GatherExecution {
     /** Beyond this, the rows of a fragment that cannot resume are passed on, and its failure fails the query. */
     private static final long MAX_HELD_BYTES = 1L << 30;
 
+    /** A fragment is small if its tables have at most this many rows per source, which cost less than its messages. */
+    private static final int MAX_SMALL_ROW_COUNT = 4096;
+
     private final QueryNode node;
     private final RemoteFragments remoteFragments;
     private final QuerySnapshot snapshot;
@@ -54,19 +61,28 @@ final class GatherExecution {
     private final OperatorContext context;
     private final SinkPool sinks;
     private final Map<Integer, Long> deliveredRowCounts = new HashMap<>();
-    private final List<Attempt> attempts = new ArrayList<>();
+    private final Map<RemoteFragment, Attempt> attempts = new HashMap<>();
+    private final FragmentGroup group;
+    private final boolean isSmall;
+    private final boolean isFinalRead;
     private final Deque<LocalPart> localParts = new ArrayDeque<>();
     // The request cannot spill, so it counts against the node's memory and not against the query's limit.
     private final MemoryReservation requestMemory;
-    private @Nullable ByteBuffer encodedRequest;
+    private @Nullable FragmentRequest encodedRequest;
 
-    /** What a {@link GatherExecution} takes from its query. */
+    /**
+     * What a {@link GatherExecution} takes from its query.
+     *
+     * @param readsSourcesOnce whether no other fragment runs at the snapshot
+     */
     record Query(
             QueryNode node,
             RemoteFragments remoteFragments,
             QuerySnapshot snapshot,
             ReplicaChooser replicas,
-            QueryRuntime runtime) {}
+            QueryRuntime runtime,
+            IntToLongFunction estimatedRowCounts,
+            boolean readsSourcesOnce) {}
 
     private record LocalPart(
             List<SourceDefinition> sources, FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
@@ -103,6 +119,22 @@ final class GatherExecution {
         this.context = context;
         sinks = new SinkPool(sinkFactory);
         requestMemory = node.memory().createReservation();
+        isSmall = fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
+        isFinalRead = query.readsSourcesOnce;
+        group = new FragmentGroup(runtime.task(), isSmall);
+    }
+
+    private static boolean hasOnlySmallScans(PlanNode plan, Query query) {
+        if (plan instanceof PlanNode.TableScan scan) {
+            long rowCount = query.estimatedRowCounts.applyAsLong(scan.table().id());
+            // An estimate of 0 can also mean that there are no statistics yet.
+            return (rowCount > 0
+                            && rowCount
+                                    <= (long) MAX_SMALL_ROW_COUNT
+                                            * query.snapshot.getSources().size())
+                    || TableScans.isKeyLookup(scan);
+        }
+        return PlanNodes.getInputs(plan).stream().allMatch(input -> hasOnlySmallScans(input, query));
     }
 
     void produceRows() {
@@ -125,7 +157,7 @@ final class GatherExecution {
                 runStartedParts();
             }
         } finally {
-            attempts.forEach(attempt -> remoteFragments.closeFragment(attempt.remote));
+            attempts.keySet().forEach(remoteFragments::closeFragment);
             localParts.forEach(part -> part.pins.close());
         }
         sinks.finishSinks(context);
@@ -156,7 +188,9 @@ final class GatherExecution {
     }
 
     private void startSources(List<SourceDefinition> sources) {
-        Map<Integer, List<SourceDefinition>> sourcesByNode = replicas.assignSources(sources);
+        Map<Integer, List<SourceDefinition>> sourcesByNode = isSmall
+                ? replicas.assignSources(sources, node.nodeCover().findNodeIds(sources), false)
+                : replicas.assignSources(sources, Set.of(), isCached());
         Map<Integer, List<SourceDefinition>> warmingSources = replicas.findWarmingSources(sourcesByNode);
         List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
         List<SourceDefinition> refusedSources = List.of();
@@ -173,6 +207,12 @@ final class GatherExecution {
         }
     }
 
+    private boolean isCached() {
+        return runtime.isAggregateCacheEnabled()
+                && fragment.plan() instanceof PlanNode.Aggregate
+                && node.codec().hasEncoded(gather);
+    }
+
     private boolean startLocalPart(List<SourceDefinition> sources) {
         FragmentAssignment assignment = createAssignment(sources);
         try {
@@ -187,16 +227,21 @@ final class GatherExecution {
     private void startRemotePart(int nodeId, List<SourceDefinition> sources) {
 
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
-        RemoteFragment remote = remoteFragments.startFragment(
-                nodeId, createAssignment(sources), getRequest(), runtime.task(), timeoutTicks);
-        attempts.add(new Attempt(
+        RemoteFragment remote =
+                remoteFragments.startFragment(nodeId, createAssignment(sources), getRequest(), group, timeoutTicks);
+        if (isFinalRead) {
+            snapshot.recordFinalRead(remote, sources);
+        }
+        attempts.put(
                 remote,
-                sources,
-                new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
-                context.createReservation()));
+                new Attempt(
+                        remote,
+                        sources,
+                        new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
+                        context.createReservation()));
     }
 
-    private ByteBuffer getRequest() {
+    private FragmentRequest getRequest() {
         if (encodedRequest == null) {
             encodedRequest = node.codec().encodeRequest(gather, fragment, runtime, requestMemory);
         }
@@ -248,8 +293,12 @@ final class GatherExecution {
 
     private void receiveResults() {
         while (!attempts.isEmpty()) {
-            runtime.task().waitUntil(() -> attempts.stream().anyMatch(attempt -> attempt.remote.hasProgress()));
-            List.copyOf(attempts).forEach(this::consumeProgress);
+            for (RemoteFragment remote : group.waitForProgress()) {
+                Attempt attempt = attempts.get(remote);
+                if (attempt != null) {
+                    consumeProgress(attempt);
+                }
+            }
         }
     }
 
@@ -268,7 +317,7 @@ final class GatherExecution {
         }
         FragmentFailure failure = progress.failure();
         if (failure != null || progress.isComplete()) {
-            attempts.remove(attempt);
+            attempts.remove(attempt.remote);
             attempt.windowMemory.close();
             remoteFragments.closeFragment(attempt.remote);
         }

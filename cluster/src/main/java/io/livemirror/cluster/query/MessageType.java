@@ -17,7 +17,7 @@ enum MessageType {
     /** To a worker: an offset and the request's bytes from there. */
     CHUNK,
     /**
-     * To the gateway: a sequence number, whether it is the last, and entries of a tag, a length and content. The tag is
+     * To the gateway: a sequence number, a state such as {@link #RUNNING_STATE}, and entries of a tag, a length and content. The tag is
      * the source id of a resumable fragment's batch, {@link #UNORDERED_BATCH_TAG} or {@link #COUNTERS_TAG}.
      */
     RESULT,
@@ -30,11 +30,19 @@ enum MessageType {
     CANCEL,
     /** To a serving replica: creates or renews the lease of a timestamp for a list of source ids. */
     PIN,
-    UNPIN;
+    UNPIN,
+    /**
+     * Like {@link #START}, with the request's {@linkplain FragmentRequest#cacheKey key} in place of its first chunk. A
+     * worker that no longer has the request asks for that chunk.
+     */
+    START_CACHED;
 
     static final int HEADER_BYTES = 1 + Long.BYTES;
     static final int UNORDERED_BATCH_TAG = -1;
     static final int COUNTERS_TAG = -2;
+    static final byte RUNNING_STATE = 0;
+    /** The last result of a worker that understands {@link #START_CACHED}. Those of version 0.1.0 send 1. */
+    static final byte COMPLETE_STATE = 2;
 
     private static final List<MessageType> TYPES = List.of(values());
 

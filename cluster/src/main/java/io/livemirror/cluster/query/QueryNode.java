@@ -25,7 +25,8 @@ record QueryNode(
         MemoryPool memory,
         PinRegistry pins,
         FragmentCodec codec,
-        RejoiningNodes rejoiningNodes) {
+        RejoiningNodes rejoiningNodes,
+        NodeCover nodeCover) {
     int getId() {
         return transport.getLocalNodeId();
     }

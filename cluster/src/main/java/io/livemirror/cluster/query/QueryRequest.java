@@ -6,6 +6,7 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.plan.PlanNode;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param evaluationContext the parameters and session values, read on query threads; the gateway supplies the snapshot
  *     timestamp
  * @param virtualTables returns the rows of a {@link PlanNode.VirtualScan} by its name, on a query thread; it may block
+ * @param estimatedRowCounts returns the rows of a table in all sources by its id; it affects only the choice of replicas
  * @param transactionSnapshot the snapshot to reuse, or null for a new one
  * @param memoryLimitBytes the query's limit on each node, or 0 for the node's default
  * @param isAnalyzed whether to collect {@link QueryResult#getStatistics}
@@ -25,6 +27,7 @@ public record QueryRequest(
         EvaluationContext evaluationContext,
         Function<String, List<Batch>> virtualTables,
         SnapshotOptions snapshotOptions,
+        IntToLongFunction estimatedRowCounts,
         @Nullable TransactionSnapshot transactionSnapshot,
         boolean isAggregateCacheEnabled,
         long memoryLimitBytes,

@@ -55,7 +55,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 memory,
                 new PinRegistry(transport.getLocalNodeId(), stores),
                 new FragmentCodec(),
-                new RejoiningNodes(Clock.SYSTEM));
+                new RejoiningNodes(Clock.SYSTEM),
+                new NodeCover(transport.getLocalNodeId()));
         services = new GatewayQuery.Services(
                 node, new RemoteFragments(node), new SnapshotChooser(node, Clock.SYSTEM), new SnapshotRegistry(node));
         worker = new FragmentWorker(node);
@@ -117,6 +118,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             services.remoteFragments().onTick();
             worker.onTick();
             node.pins().onTick();
+            node.scheduler().adjustBackgroundSlots();
         } catch (RuntimeException | OutOfMemoryError e) {
             // Escaping would end the schedule, and with it every lease and timeout.
             LOGGER.error("the query timer failed", e);
@@ -129,7 +131,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             MessageType type = MessageType.readType(message);
             long id = message.getLong();
             switch (type) {
-                case START -> worker.onStart(senderNodeId, id, message);
+                case START, START_CACHED -> worker.onStart(type, senderNodeId, id, message);
                 case CHUNK, CREDIT, POLL, CANCEL -> worker.onMessage(type, senderNodeId, id, message);
                 case RESULT, FAILURE, CHUNK_REQUEST ->
                     services.remoteFragments().onMessage(type, senderNodeId, id, message);

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +24,11 @@ final class QuerySnapshot {
     private final List<SourceDefinition> sources;
     private final QueryNode node;
     private final Set<Integer> leasedNodeIds = new HashSet<>();
+    private final List<RemoteRead> finalReads = new ArrayList<>();
     private int referenceCount = 1;
     private int tickCount;
+
+    private record RemoteRead(RemoteFragment fragment, List<SourceDefinition> sources) {}
 
     QuerySnapshot(long timestampMicros, List<SourceDefinition> sources, QueryNode node) {
         this.timestampMicros = timestampMicros;
@@ -46,6 +50,11 @@ final class QuerySnapshot {
 
     List<SourceDefinition> getSources() {
         return sources;
+    }
+
+    /** Declares that nothing reads {@code readSources} after {@code fragment}, so they need no lease once it is complete. */
+    synchronized void recordFinalRead(RemoteFragment fragment, List<SourceDefinition> readSources) {
+        finalReads.add(new RemoteRead(fragment, readSources));
     }
 
     synchronized void retain() {
@@ -79,7 +88,7 @@ final class QuerySnapshot {
             return;
         }
         Map<Integer, LongStream.Builder> sourceIdsByNode = new HashMap<>();
-        for (SourceDefinition source : sources) {
+        for (SourceDefinition source : listUnreadSources()) {
             for (int nodeId : source.placement().servingNodeIds()) {
                 sourceIdsByNode
                         .computeIfAbsent(nodeId, _ -> LongStream.builder())
@@ -101,5 +110,18 @@ final class QuerySnapshot {
                                 .toArray());
             }
         });
+    }
+
+    /** A query that waits for one slow node would otherwise send leases to all, and slow them down too. */
+    private List<SourceDefinition> listUnreadSources() {
+        Set<Integer> readSourceIds = new HashSet<>();
+        for (RemoteRead read : finalReads) {
+            if (read.fragment.isComplete()) {
+                read.sources.forEach(source -> readSourceIds.add(source.id()));
+            }
+        }
+        return sources.stream()
+                .filter(source -> !readSourceIds.contains(source.id()))
+                .toList();
     }
 }

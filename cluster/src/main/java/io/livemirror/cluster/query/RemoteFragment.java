@@ -1,12 +1,12 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.execution.memory.MemoryReservation;
-import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of a fragment on another node. Network threads queue its results for the query's thread. */
@@ -16,8 +16,8 @@ final class RemoteFragment {
     private final Transport transport;
     private final int nodeId;
     private final long id;
-    private final ByteBuffer request;
-    private final QueryTask task;
+    private final FragmentRequest request;
+    private final FragmentGroup group;
     private final long startTick;
     private final int timeoutTicks;
     private List<ByteBuffer> results = new ArrayList<>();
@@ -37,15 +37,15 @@ final class RemoteFragment {
             Transport transport,
             int nodeId,
             long id,
-            ByteBuffer request,
-            QueryTask task,
+            FragmentRequest request,
+            FragmentGroup group,
             long startTick,
             int timeoutTicks) {
         this.transport = transport;
         this.nodeId = nodeId;
         this.id = id;
         this.request = request;
-        this.task = task;
+        this.group = group;
         this.startTick = startTick;
         this.timeoutTicks = timeoutTicks;
     }
@@ -60,6 +60,11 @@ final class RemoteFragment {
 
     long getId() {
         return id;
+    }
+
+    /** Returns whether all results have arrived. */
+    synchronized boolean isComplete() {
+        return isComplete;
     }
 
     synchronized boolean hasProgress() {
@@ -85,11 +90,18 @@ final class RemoteFragment {
     }
 
     void sendStart(FragmentAssignment assignment) {
-        ByteBuffer header = MessageType.START.createMessage(id, 1 + Integer.BYTES);
-        header.put((byte) (task.hasFreshnessLimit() ? 1 : 0))
-                .putInt(request.limit())
-                .flip();
-        transport.send(nodeId, Channel.QUERY, header, assignment.encodeAssignment(), sliceChunk(0));
+        UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
+        ByteBuffer header = (cacheKey == null ? MessageType.START : MessageType.START_CACHED)
+                .createMessage(id, 1 + Integer.BYTES)
+                .put((byte) (group.getTask().hasFreshnessLimit() ? 1 : 0))
+                .putInt(request.content().limit());
+        ByteBuffer body = cacheKey == null
+                ? sliceChunk(0)
+                : ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(cacheKey.getMostSignificantBits())
+                        .putLong(cacheKey.getLeastSignificantBits())
+                        .flip();
+        transport.send(nodeId, Channel.QUERY, header.flip(), assignment.encodeAssignment(), body);
     }
 
     void sendChunk(int offset) {
@@ -109,36 +121,56 @@ final class RemoteFragment {
         }
     }
 
-    synchronized void onResult(ByteBuffer message) {
+    void onResult(ByteBuffer message) {
+        recordResult(message);
+        group.signalIfReady();
+    }
+
+    void onFailure(FragmentFailure cause) {
+        recordFailure(cause);
+        group.signalIfReady();
+    }
+
+    void onTick(long tick, long lastMessageTick) {
+        if (tick - Math.max(startTick, lastMessageTick) > timeoutTicks) {
+            onFailure(FragmentFailure.createUnavailable(
+                    nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
+        } else if (tick - startTick > 1) {
+            sendPoll();
+            group.releaseDeferredResults();
+            group.signalIfReady();
+        }
+    }
+
+    private synchronized void sendPoll() {
+        if (isRunning()) {
+            MessageType.POLL.sendValues(transport, nodeId, id, allowedBytes);
+        }
+    }
+
+    private synchronized void recordResult(ByteBuffer message) {
         if (!isRunning()) {
             return;
         }
         if (message.getInt() != nextSequence++) {
-            onFailure(FragmentFailure.createUnavailable(nodeId, "has lost a result message"));
+            recordFailure(FragmentFailure.createUnavailable(nodeId, "has lost a result message"));
             return;
         }
-        isComplete = message.get() != 0;
-        if (message.hasRemaining()) {
-            results.add(ByteBuffer.allocate(message.remaining()).put(message).flip());
+        byte state = message.get();
+        isComplete = state != MessageType.RUNNING_STATE;
+        if (state == MessageType.COMPLETE_STATE) {
+            request.cachingNodeIds().add(nodeId);
         }
-        if (hasProgress()) {
-            task.signalWaiters();
+        if (isComplete || message.hasRemaining()) {
+            results.add(ByteBuffer.allocate(message.remaining()).put(message).flip());
+            group.recordProgress(this, isComplete, !isComplete);
         }
     }
 
-    synchronized void onFailure(FragmentFailure cause) {
+    private synchronized void recordFailure(FragmentFailure cause) {
         if (isRunning()) {
             failure = cause;
-            task.signalWaiters();
-        }
-    }
-
-    synchronized void onTick(long tick, long lastMessageTick) {
-        if (tick - Math.max(startTick, lastMessageTick) > timeoutTicks) {
-            onFailure(FragmentFailure.createUnavailable(
-                    nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
-        } else if (isRunning() && tick - startTick > 1) {
-            MessageType.POLL.sendValues(transport, nodeId, id, allowedBytes);
+            group.recordProgress(this, true, true);
         }
     }
 
@@ -147,6 +179,7 @@ final class RemoteFragment {
     }
 
     private ByteBuffer sliceChunk(int offset) {
-        return request.slice(offset, Math.min(CHUNK_BYTES, request.limit() - offset));
+        return request.content()
+                .slice(offset, Math.min(CHUNK_BYTES, request.content().limit() - offset));
     }
 }

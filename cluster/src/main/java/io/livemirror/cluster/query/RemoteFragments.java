@@ -1,6 +1,5 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -30,21 +29,26 @@ final class RemoteFragments {
 
     /** Sends a fragment. It fails if its node sends nothing, for any query, during {@code timeoutTicks}. */
     RemoteFragment startFragment(
-            int nodeId, FragmentAssignment assignment, ByteBuffer request, QueryTask task, int timeoutTicks) {
+            int nodeId, FragmentAssignment assignment, FragmentRequest request, FragmentGroup group, int timeoutTicks) {
         long fragmentId = nextFragmentId.getAndIncrement();
         RemoteFragment fragment =
-                new RemoteFragment(node.transport(), nodeId, fragmentId, request, task, tickCount.get(), timeoutTicks);
+                new RemoteFragment(node.transport(), nodeId, fragmentId, request, group, tickCount.get(), timeoutTicks);
+        group.recordStart();
         fragments.put(fragmentId, fragment);
         fragment.sendStart(assignment);
         return fragment;
     }
 
     /** Sends a fragment whose result is discarded, unless enough of those are running. */
-    synchronized void startWarmUpFragment(int nodeId, FragmentAssignment assignment, ByteBuffer request) {
+    synchronized void startWarmUpFragment(int nodeId, FragmentAssignment assignment, FragmentRequest request) {
         closeEndedWarmUpFragments();
         if (warmUpFragments.size() < MAX_WARM_UP_FRAGMENTS) {
             warmUpFragments.add(startFragment(
-                    nodeId, assignment, request, node.scheduler().createTask(false), WARM_UP_TIMEOUT_TICKS));
+                    nodeId,
+                    assignment,
+                    request,
+                    new FragmentGroup(node.scheduler().createTask(false), false),
+                    WARM_UP_TIMEOUT_TICKS));
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,9 @@ final class ReplicaChooser {
     private static final int MAX_CONSECUTIVE_FAILURES = 16;
     /** How long a query waits for a warm replica to apply the snapshot, if one that is warming up already has. */
     private static final long WARM_REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A replica that is further behind the snapshot than this is not waited for because of its cache. */
+    private static final long MAX_AWAITED_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(25);
 
     private final QueryNode node;
     private final ClusterWatermarks watermarks;
@@ -44,15 +48,22 @@ final class ReplicaChooser {
         this.task = task;
     }
 
-    /** Groups {@code sources} by node. It waits, up to a timeout, for a source that no replica can serve now. */
-    Map<Integer, List<SourceDefinition>> assignSources(List<SourceDefinition> sources) {
+    /**
+     * Groups {@code sources} by node. It waits, up to a timeout, for a source that no replica can serve now.
+     *
+     * @param preferredNodeIds nodes that take precedence over the order of the placement
+     * @param isCached whether to wait briefly for the usual replica, which has the query's cached aggregates
+     */
+    Map<Integer, List<SourceDefinition>> assignSources(
+            List<SourceDefinition> sources, Set<Integer> preferredNodeIds, boolean isCached) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
         WatermarkView view = watermarks.getView();
         long startNanos = System.nanoTime();
         for (SourceDefinition source : sources) {
-            int nodeId = chooseNode(source, view);
+            int nodeId = chooseNode(source, view, preferredNodeIds);
             while (nodeId == NO_NODE
-                    || (hasWarmerReplica(source, nodeId, view)
+                    || ((hasWarmerReplica(source, nodeId, view)
+                                    || (isCached && isUsualReplicaClose(source, nodeId, view)))
                             && System.nanoTime() - startNanos < WARM_REPLICA_TIMEOUT_NANOS)) {
                 node.checkNotDropped(List.of(source));
                 long remainingNanos = SnapshotChooser.REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
@@ -63,7 +74,7 @@ final class ReplicaChooser {
                                     .formatted(source.name(), QuerySnapshot.formatTimestamp(timestampMicros)));
                 }
                 view = SnapshotChooser.waitForAdvance(watermarks, view, remainingNanos, task);
-                nodeId = chooseNode(source, view);
+                nodeId = chooseNode(source, view, preferredNodeIds);
             }
             sourcesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(source);
         }
@@ -123,8 +134,20 @@ final class ReplicaChooser {
     private boolean hasWarmerReplica(SourceDefinition source, int nodeId, WatermarkView view) {
         return getWarmUpNanos(source, nodeId) > 0
                 && listReplicas(source, view).stream()
-                        .anyMatch(
-                                replica -> replica.nodeId() != nodeId && isPreferred(source, replica.nodeId(), nodeId));
+                        .anyMatch(replica ->
+                                replica.nodeId() != nodeId && isPreferred(source, replica.nodeId(), nodeId, Set.of()));
+    }
+
+    /** Returns whether a replica that is preferred to {@code nodeId} is about to apply the snapshot. */
+    private boolean isUsualReplicaClose(SourceDefinition source, int nodeId, WatermarkView view) {
+        for (SourceWatermark.Replica replica : listReplicas(source, view)) {
+            if (replica.watermarkMicros() < timestampMicros
+                    && replica.watermarkMicros() >= timestampMicros - MAX_AWAITED_LAG_MICROS
+                    && isPreferred(source, replica.nodeId(), nodeId, Set.of())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<SourceWatermark.Replica> listReplicas(SourceDefinition source, WatermarkView view) {
@@ -132,19 +155,20 @@ final class ReplicaChooser {
         return watermark == null ? List.of() : watermark.replicas();
     }
 
-    private int chooseNode(SourceDefinition source, WatermarkView view) {
+    private int chooseNode(SourceDefinition source, WatermarkView view, Set<Integer> preferredNodeIds) {
         int bestNodeId = NO_NODE;
         boolean hasUsableReplica = false;
         LivemirrorException error = null;
         for (SourceWatermark.Replica replica : listReplicas(source, view)) {
-            LivemirrorException replicaError = replicaErrors.get(new Replica(source.id(), replica.nodeId()));
+            LivemirrorException replicaError =
+                    replicaErrors.isEmpty() ? null : replicaErrors.get(new Replica(source.id(), replica.nodeId()));
             if (replicaError != null) {
                 error = replicaError;
                 continue;
             }
             hasUsableReplica = true;
             if (replica.watermarkMicros() >= timestampMicros
-                    && (bestNodeId == NO_NODE || isPreferred(source, replica.nodeId(), bestNodeId))) {
+                    && (bestNodeId == NO_NODE || isPreferred(source, replica.nodeId(), bestNodeId, preferredNodeIds))) {
                 bestNodeId = replica.nodeId();
             }
         }
@@ -154,11 +178,14 @@ final class ReplicaChooser {
         return bestNodeId;
     }
 
-    /** Orders replicas by their failures in this query, then by their remaining warm-up, then by the placement. */
-    private boolean isPreferred(SourceDefinition source, int nodeId, int otherNodeId) {
+    /** Orders replicas by their failures in this query, then by their remaining warm-up, the preference and the placement. */
+    private boolean isPreferred(SourceDefinition source, int nodeId, int otherNodeId, Set<Integer> preferredNodeIds) {
         int order = Integer.compare(getFailureCount(nodeId), getFailureCount(otherNodeId));
         if (order == 0) {
             order = Long.compare(getWarmUpNanos(source, nodeId), getWarmUpNanos(source, otherNodeId));
+        }
+        if (order == 0) {
+            order = Boolean.compare(preferredNodeIds.contains(otherNodeId), preferredNodeIds.contains(nodeId));
         }
         if (order == 0) {
             // A replica that the query's catalog does not list has index -1, which is last without a sign.

@@ -81,8 +81,9 @@ final class ResultSender {
     /** Sends the buffered entries. Even an empty message shows that the fragment runs and that none was lost. */
     synchronized void sendMessage(boolean isLast) {
         ByteBuffer header = MessageType.RESULT.createMessage(fragmentId, Integer.BYTES + 1);
-        entries.addFirst(
-                header.putInt(nextSequence++).put((byte) (isLast ? 1 : 0)).flip());
+        entries.addFirst(header.putInt(nextSequence++)
+                .put(isLast ? MessageType.COMPLETE_STATE : MessageType.RUNNING_STATE)
+                .flip());
         transport.send(gatewayNodeId, Channel.QUERY, entries.toArray(ByteBuffer[]::new));
         entries.clear();
         bufferedBytes = 0;

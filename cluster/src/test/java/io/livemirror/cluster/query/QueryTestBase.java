@@ -31,6 +31,8 @@ abstract class QueryTestBase {
     static final PlanNode ALL_ROWS = new Gather(SCAN, null, false);
 
     TestQueryCluster cluster;
+    long estimatedRowCount;
+    boolean isAggregateCacheEnabled;
 
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
@@ -69,8 +71,9 @@ abstract class QueryTestBase {
                         EvaluationContext.UTC,
                         _ -> List.of(),
                         options,
+                        _ -> estimatedRowCount,
                         transaction,
-                        false,
+                        isAggregateCacheEnabled,
                         0,
                         true));
     }

@@ -65,6 +65,7 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
     volatile long horizonMicros = SourceWatermark.NO_WATERMARK;
 
     private final Map<Integer, SortedMap<Integer, SourceStore>> storesByNode = new TreeMap<>();
+    private final Map<Integer, QueryServiceOptions> serviceOptions = new TreeMap<>();
     private final List<StorageEngine> engines = new ArrayList<>();
     private final CatalogEditor catalog = new CatalogEditor(Catalog.createInitial("test"));
 
@@ -90,13 +91,28 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
                 }
             }
             storesByNode.put(nodeId, stores);
-            QueryServiceOptions options =
-                    new QueryServiceOptions(nodeDirectory.resolve("spill"), 1L << 30, 1L << 29, 3, maxRunningQueries);
-            services.put(
+            serviceOptions.put(
                     nodeId,
-                    QueryService.start(
-                            options, network.connectNode(nodeId), this::getCatalog, this, new FixedStores(stores)));
+                    new QueryServiceOptions(nodeDirectory.resolve("spill"), 1L << 30, 1L << 29, 3, maxRunningQueries));
+            startService(nodeId);
         }
+    }
+
+    /** Replaces a node's query service, which loses its caches and leases, and keeps its stores. */
+    void restartService(int nodeId) {
+        services.get(nodeId).close();
+        startService(nodeId);
+    }
+
+    private void startService(int nodeId) {
+        services.put(
+                nodeId,
+                QueryService.start(
+                        serviceOptions.get(nodeId),
+                        network.connectNode(nodeId),
+                        this::getCatalog,
+                        this,
+                        new FixedStores(storesByNode.get(nodeId))));
     }
 
     Catalog getCatalog() {

@@ -93,16 +93,14 @@ public final class ArrayKernels {
         }
     }
 
-    /** Returns how many of the first {@code rowCount} elements of {@code groupIds} equal {@code groupId}. */
+    /**
+     * Returns how many of the first {@code rowCount} elements of {@code groupIds} equal {@code groupId}. The compiler
+     * vectorizes this loop. A masked Vector API addition was sometimes compiled to code that allocates every vector.
+     */
     public static int countGroup(int[] groupIds, int rowCount, int groupId) {
-        IntVector counts = IntVector.zero(INTS);
-        int rowIndex = 0;
-        for (; rowIndex < INTS.loopBound(rowCount); rowIndex += INTS.length()) {
-            counts = counts.add(1, IntVector.fromArray(INTS, groupIds, rowIndex).eq(groupId));
-        }
-        int count = counts.reduceLanes(VectorOperators.ADD);
-        for (; rowIndex < rowCount; rowIndex++) {
-            count += groupIds[rowIndex] == groupId ? 1 : 0;
+        int count = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            count += ((groupIds[rowIndex] ^ groupId) - 1) >>> (Integer.SIZE - 1);
         }
         return count;
     }

@@ -92,7 +92,6 @@ public final class KernelWarmup {
             // A count that varies also compiles the kernel's remainder loop.
             ArrayKernels.tagPresentValues(longs, nulls, random.nextInt(1, 256), longs);
             ArrayKernels.sumFourGroups(codes, longs, 256, 1, 0, longs);
-            ArrayKernels.countGroup(codes, random.nextInt(1, 256), 0);
             packed.filterRange(1, packed.statistics().maximum() - 1, random.nextBoolean(), selection);
             if (packed.width() == 1) {
                 selection.getRowIndexes();

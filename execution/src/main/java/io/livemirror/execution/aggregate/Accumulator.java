@@ -15,6 +15,9 @@ public interface Accumulator {
         addRows(groupIds, arguments, rowCount);
     }
 
+    /** Announces, before the first row, that rows will be removed, for which a function may keep more state. */
+    default void prepareForRemovals() {}
+
     /** Undoes the addition of rows. If that cannot be done exactly, it returns false and the state is invalid. */
     default boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         return false;

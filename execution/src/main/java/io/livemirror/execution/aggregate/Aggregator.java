@@ -40,6 +40,15 @@ final class Aggregator {
         }
     }
 
+    /** Returns an empty aggregator that keeps what {@link #removeRows} needs to succeed most often. */
+    static Aggregator createCorrectable(AggregateLayout layout) {
+        Aggregator aggregator = new Aggregator(layout);
+        for (Accumulator accumulator : aggregator.accumulators) {
+            accumulator.prepareForRemovals();
+        }
+        return aggregator;
+    }
+
     /** Returns the number of groups, which is always 1 without group columns. */
     int getGroupCount() {
         return groupColumns.length == 0 ? 1 : groups.getGroupCount();

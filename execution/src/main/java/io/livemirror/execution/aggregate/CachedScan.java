@@ -52,6 +52,7 @@ final class CachedScan implements MorselSource {
                 shape.inputTypes(), shape.groupColumns(), calls, EvaluationContext.ofTimeZone(shape.timeZone()));
         rowCountColumn = countStateColumns(calls.subList(0, calls.indexOf(ROW_COUNT_CALL)));
         stateColumnCount = countStateColumns(shape.calls());
+        long totalRowCount = 0;
         for (PinnedSource source : sources) {
             List<RowGroupView> views =
                     source.pin().getRowGroups(shape.scan().table().id());
@@ -59,8 +60,10 @@ final class CachedScan implements MorselSource {
                     query.listPartials(source.id(), views, source.pin().getTimestamp());
             for (int index = 0; index < views.size(); index++) {
                 morsels.add(new Morsel(source, views.get(index), partials.get(index)));
+                totalRowCount += views.get(index).getRowCount();
             }
         }
+        context.expectRows(totalRowCount);
     }
 
     private int countStateColumns(List<AggregateCall> calls) {

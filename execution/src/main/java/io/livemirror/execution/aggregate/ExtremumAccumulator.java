@@ -10,6 +10,7 @@ import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code min} and {@code max}, and thereby {@code bool_and} and {@code bool_or}. Longs of one scale
@@ -28,6 +29,7 @@ final class ExtremumAccumulator implements Accumulator {
     private long[] maximums = {};
     private boolean[] hasLong = {};
     private int scale = NO_SCALE;
+    private @Nullable TopValues topValues;
 
     ExtremumAccumulator(DataType type, boolean isMaximum) {
         this.type = type;
@@ -41,12 +43,25 @@ final class ExtremumAccumulator implements Accumulator {
         maximums = GroupArrays.ensureLength(maximums, groupCount);
         hasLong = GroupArrays.ensureLength(hasLong, groupCount);
         Arrays.fill(maximums, previousLength, maximums.length, Long.MIN_VALUE);
+        if (topValues != null) {
+            topValues.ensureCapacity(groupCount);
+        }
+    }
+
+    @Override
+    public void prepareForRemovals() {
+        topValues = new TopValues();
+        topValues.ensureCapacity(maximums.length);
     }
 
     @Override
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         if (arguments[0] instanceof LongVector longs && acceptLongs(longs)) {
-            addLongs(groupIds, convertKeys(longs, rowCount), rowCount);
+            if (topValues == null) {
+                addLongs(groupIds, convertKeys(longs, rowCount), rowCount);
+            } else {
+                addTopValues(topValues, groupIds, convertKeys(longs, rowCount), rowCount);
+            }
             return;
         }
         ColumnVector vector = arguments[0];
@@ -77,9 +92,22 @@ final class ExtremumAccumulator implements Accumulator {
         }
     }
 
+    private void addTopValues(TopValues top, int[] groupIds, LongVector vector, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int groupId = groupIds[rowIndex];
+            long key = vector.values()[rowIndex] ^ orderMask;
+            if (top.isCandidate(groupId, key) && !vector.isNull(rowIndex)) {
+                top.addValue(groupId, key);
+                maximums[groupId] = top.getMaximum(groupId);
+                hasLong[groupId] = true;
+            }
+        }
+    }
+
     @Override
     public void addRowsToFirstGroup(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         if (rowCount == 0
+                || topValues != null
                 || !(arguments[0] instanceof LongVector longs)
                 || longs.nulls() != null
                 || !acceptLongs(longs)) {
@@ -96,7 +124,7 @@ final class ExtremumAccumulator implements Accumulator {
         hasLong[0] = true;
     }
 
-    /** Removing a row changes nothing unless the row holds its group's extremum. */
+    /** It fails if a row holds its group's extremum, and the next one is unknown. */
     @Override
     public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         ColumnVector vector = arguments[0];
@@ -110,7 +138,7 @@ final class ExtremumAccumulator implements Accumulator {
             }
             ColumnVector other = others.findState(groupId);
             if (longs != null && other == null) {
-                if ((longs[rowIndex] ^ orderMask) >= maximums[groupId]) {
+                if (!removeLong(groupId, longs[rowIndex] ^ orderMask)) {
                     return false;
                 }
             } else if (other == null || hasLong[groupId] || compareExtremes(vector, rowIndex, other) >= 0) {
@@ -118,6 +146,16 @@ final class ExtremumAccumulator implements Accumulator {
             }
         }
         return true;
+    }
+
+    private boolean removeLong(int groupId, long key) {
+        if (topValues == null || !topValues.isCandidate(groupId, key)) {
+            return key < maximums[groupId];
+        }
+        boolean isExact = topValues.removeValue(groupId, key);
+        maximums[groupId] = topValues.getMaximum(groupId);
+        hasLong[groupId] = !topValues.isEmpty(groupId);
+        return isExact;
     }
 
     /** Converts doubles to longs of the same order. It keeps the sign of zero, so that it can be undone. */
@@ -189,6 +227,8 @@ final class ExtremumAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        return (Long.BYTES + 1L) * maximums.length + others.getRetainedBytes();
+        return (Long.BYTES + 1L) * maximums.length
+                + others.getRetainedBytes()
+                + (topValues == null ? 0 : topValues.getRetainedBytes());
     }
 }

@@ -13,15 +13,14 @@ import io.livemirror.execution.scan.RangeIndex;
 import io.livemirror.execution.scan.RowGroupScanner;
 import io.livemirror.storage.RowGroupView;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's computation of a row group's partial aggregate: by a scan, or by correcting an earlier one. */
 final class PartialUpdater {
-    /** Reading scattered rows costs this many times more per row than scanning. */
-    private static final int SCATTERED_ROW_COST = 16;
+    /** Removing a row costs this many times more than scanning one. */
+    private static final int REMOVED_ROW_COST = 4;
 
     private static final long LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(2);
     /** One for each bound of the time range. */
@@ -52,7 +51,7 @@ final class PartialUpdater {
     }
 
     Content computeContent(RowGroup rowGroup) {
-        Aggregator aggregator = new Aggregator(layout);
+        Aggregator aggregator = Aggregator.createCorrectable(layout);
         return addNewRows(rowGroup, aggregator, 0, new ArrayList<>(0));
     }
 
@@ -64,25 +63,18 @@ final class PartialUpdater {
         int[] changedRows = isEarlier
                 ? rowGroup.view.findDeletedRows(rowGroup.timestamp, previous.timestamp())
                 : rowGroup.view.findDeletedRows(previous.timestamp(), rowGroup.timestamp);
-        if (changedRows == null
-                || rowCount < previous.rowCount()
-                || changedRows.length > rowCount / SCATTERED_ROW_COST) {
+        if (changedRows == null || rowCount < previous.rowCount() || changedRows.length > rowCount / REMOVED_ROW_COST) {
             return null;
         }
         Aggregator aggregator = previous.aggregator();
         try {
             Remover remover = new Remover(aggregator);
-            Arrays.sort(changedRows);
-            int changedCount = changedRows.length;
-            while (changedCount > 0 && changedRows[changedCount - 1] >= previous.rowCount()) {
-                changedCount--;
-            }
             // At an earlier snapshot, the deleted rows are visible again.
-            scanner.scanListedRows(
+            scanner.scanUnorderedRows(
                     rowGroup.columns,
                     aggregate.listRanges(previous.timeRange()),
                     changedRows,
-                    changedCount,
+                    previous.rowCount(),
                     isEarlier ? createAdder(aggregator) : remover);
             ColumnRange timeRange = aggregate.timeRange();
             if (remover.isExact && timeRange != null && previous.timeRange() != null) {

@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 
 /** The context of one run of one plan node. Closing it releases the node's memory and spill files. */
 public final class NodeContext implements OperatorContext, AutoCloseable {
+    /** More than the write buffers of a small, often updated table hold in dead rows. */
+    private static final long MIN_PARALLEL_ROW_COUNT = 4 << 20;
+
     private final QueryRuntime runtime;
     private final PlanNode node;
     private final Queue<MemoryReservation> reservations = new ConcurrentLinkedQueue<>();
@@ -38,6 +41,13 @@ public final class NodeContext implements OperatorContext, AutoCloseable {
     @Override
     public int getParallelism() {
         return runtime.task().getParallelism();
+    }
+
+    @Override
+    public void expectRows(long rowCount) {
+        if (rowCount >= MIN_PARALLEL_ROW_COUNT) {
+            runtime.task().enableHelpers();
+        }
     }
 
     @Override

@@ -16,6 +16,9 @@ public interface OperatorContext {
     /** Returns the most threads that one pipeline uses. */
     int getParallelism();
 
+    /** Announces the rows of the row groups that are about to be read, so that a large scan is parallel from its start. */
+    default void expectRows(long rowCount) {}
+
     /**
      * Reads every morsel, in ascending order of their start, and returns when all are consumed. The calling thread
      * takes part, and idle cores join if the work lasts. Each thread gets its own reader and sink.

@@ -58,6 +58,7 @@ public final class TableScans implements MorselSource {
                 totalRowCount += view.getRowCount();
             }
         }
+        context.expectRows(keys == null ? totalRowCount : 0);
         long blockCount = totalRowCount / EncodedColumn.BLOCK_ROW_COUNT / MORSELS_PER_THREAD / context.getParallelism();
         int morselRowCount =
                 Math.clamp(blockCount, MIN_MORSEL_BLOCK_COUNT, MAX_MORSEL_BLOCK_COUNT) * EncodedColumn.BLOCK_ROW_COUNT;

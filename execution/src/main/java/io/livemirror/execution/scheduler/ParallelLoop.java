@@ -1,6 +1,5 @@
 package io.livemirror.execution.scheduler;
 
-import io.livemirror.execution.scheduler.QueryScheduler.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,7 +18,7 @@ final class ParallelLoop {
     private final Supplier<? extends LoopWorker> workerFactory;
     private final AtomicInteger nextItemIndex = new AtomicInteger();
     private final AtomicInteger runningHelperCount = new AtomicInteger();
-    private final List<Request> helperRequests = new ArrayList<>(0);
+    private final List<SlotRequest> helperRequests = new ArrayList<>(0);
     private int requestedHelperCount;
     private boolean isClosed;
     private volatile @Nullable RuntimeException failure;
@@ -34,7 +33,7 @@ final class ParallelLoop {
 
     void requestHelpers() {
         for (int count = 0; count < HELPER_FAN_OUT && reserveHelper(); count++) {
-            Request request = scheduler.submitBody(task, this::runHelper, false);
+            SlotRequest request = task.getHelperPool().submitBody(task, this::runHelper);
             synchronized (this) {
                 helperRequests.add(request);
             }
@@ -45,7 +44,7 @@ final class ParallelLoop {
         processItems();
         synchronized (this) {
             isClosed = true;
-            helperRequests.forEach(scheduler::withdrawRequest);
+            helperRequests.forEach(request -> request.pool.withdrawRequest(request));
         }
         // Helpers use the caller's buffers and pins, so they must end before it returns, even after a cancellation.
         task.waitIgnoringCancellation(() -> runningHelperCount.get() == 0);

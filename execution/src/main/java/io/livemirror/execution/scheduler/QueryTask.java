@@ -61,7 +61,7 @@ public final class QueryTask {
 
     /** Runs {@code body} on a query thread, once per task. It runs even if the task is cancelled first. */
     public void start(Runnable body) {
-        scheduler.submitBody(this, body, true);
+        scheduler.foreground.submitBody(this, body);
     }
 
     /** Makes the task's threads throw {@code cause} when they next yield or wait. The first cause stays. */
@@ -90,6 +90,15 @@ public final class QueryTask {
         }
     }
 
+    /** Lets the task's loops use idle slots from now on, because it is known not to be tiny. */
+    public void enableHelpers() {
+        if (!isParallel) {
+            isParallel = true;
+            serialLoops.forEach(ParallelLoop::requestHelpers);
+            serialLoops.clear();
+        }
+    }
+
     /** Accounts for the time used, gives the slot to a more urgent request if there is one, and checks cancellation. */
     public void yieldSlot() {
         QueryThread thread = QueryThread.getCurrent();
@@ -97,12 +106,17 @@ public final class QueryTask {
         if (nowNanos - thread.accountedNanos >= ACCOUNTING_INTERVAL_NANOS) {
             long totalNanos = runNanos.addAndGet(thread.takeCpuNanos());
             thread.accountedNanos = nowNanos;
-            if (!isParallel && totalNanos >= PARALLEL_THRESHOLD_NANOS) {
-                isParallel = true;
-                serialLoops.forEach(ParallelLoop::requestHelpers);
-                serialLoops.clear();
+            if (totalNanos >= PARALLEL_THRESHOLD_NANOS) {
+                enableHelpers();
             }
-            scheduler.yieldSlotIfRequested(this, thread, nowNanos);
+            boolean mustMove = !thread.isInBackground() && !isShort();
+            if (mustMove || thread.pool.isSlotRequested(this, thread, nowNanos)) {
+                thread.pool.releaseSlot();
+                if (mustMove) {
+                    thread.moveToBackground();
+                }
+                thread.pool.acquireSlot(this, thread);
+            }
         }
         throwIfCancelled();
     }
@@ -164,11 +178,12 @@ public final class QueryTask {
 
     /** Calls code that may block, without a slot. */
     public <T> T callBlocking(Supplier<T> blockingCall) {
-        scheduler.releaseSlot();
+        QueryThread thread = QueryThread.getCurrent();
+        thread.pool.releaseSlot();
         try {
             return blockingCall.get();
         } finally {
-            scheduler.acquireSlot(this, QueryThread.getCurrent());
+            thread.pool.acquireSlot(this, thread);
         }
     }
 
@@ -177,9 +192,14 @@ public final class QueryTask {
         return cancellation != null || loop == null ? cancellation : loop.findFailure();
     }
 
-    /** Returns whether the task has used so little CPU time that it may compete with replay on one core. */
+    /** Returns whether the task has used so little CPU time that it may compete with replay. */
     boolean isShort() {
         return runNanos.get() < TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[hasFreshnessLimit ? 1 : 0]);
+    }
+
+    /** Without a freshness limit, a task that needs helpers is about to become long. */
+    SlotPool getHelperPool() {
+        return hasFreshnessLimit && isShort() ? scheduler.foreground : scheduler.background;
     }
 
     boolean mayAddHelpers() {
@@ -194,7 +214,7 @@ public final class QueryTask {
         synchronized (waitingThreads) {
             waitingThreads.add(thread);
         }
-        scheduler.releaseSlot();
+        thread.pool.releaseSlot();
         try {
             while (!condition.getAsBoolean()) {
                 LockSupport.park(this);
@@ -203,7 +223,7 @@ public final class QueryTask {
             synchronized (waitingThreads) {
                 waitingThreads.remove(thread);
             }
-            scheduler.acquireSlot(this, thread);
+            thread.pool.acquireSlot(this, thread);
         }
     }
 

@@ -4,10 +4,10 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.BatchMemory;
 import io.livemirror.execution.memory.MemoryReservation;
-import io.livemirror.execution.scheduler.QueryScheduler.Request;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,12 +19,17 @@ final class QueryThread extends Thread implements BatchMemory {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
     private static final long STACK_BYTES = 8 << 20;
+    /** The CPU time between reports to the throttle, each of which reads a file. */
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    boolean hasNormalPriority = true;
+    /** The pool whose slot this thread holds or waits for. */
+    SlotPool pool;
 
     long sliceStartNanos;
     long accountedNanos;
     private long accountedCpuNanos;
+    private long reportedCpuNanos;
+    private long reportedWaitNanos;
     /** The innermost loop whose item this thread is processing. */
     @Nullable
     ParallelLoop currentLoop;
@@ -38,12 +43,13 @@ final class QueryThread extends Thread implements BatchMemory {
     private final MemoryReservation batchReservation;
 
     private boolean refusesReservations;
-    private volatile @Nullable Request grant;
+    private volatile @Nullable SlotRequest grant;
 
-    QueryThread(QueryScheduler scheduler, String name, Request firstRequest) {
+    QueryThread(QueryScheduler scheduler, String name, SlotRequest firstRequest) {
         super(null, null, name, STACK_BYTES, false);
         this.scheduler = scheduler;
         batchReservation = scheduler.memory.createReservation();
+        pool = scheduler.foreground;
         grant = firstRequest;
         setDaemon(true);
     }
@@ -57,7 +63,7 @@ final class QueryThread extends Thread implements BatchMemory {
 
         boolean hasRun = runRequest(takeGrant());
         while (hasRun) {
-            hasRun = runRequest(scheduler.waitForNextRequest(this));
+            hasRun = runRequest(pool.waitForNextRequest(this));
         }
     }
 
@@ -87,9 +93,15 @@ final class QueryThread extends Thread implements BatchMemory {
         batchReservation.tryResize(previousBytes);
     }
 
-    void lowerPriority() {
-        hasNormalPriority = false;
+    boolean isInBackground() {
+        return pool == scheduler.background;
+    }
+
+    void moveToBackground() {
+        pool = scheduler.background;
         ThreadPriority.lowerCurrentThread();
+        reportedCpuNanos = accountedCpuNanos;
+        reportedWaitNanos = RunQueueClock.readWaitNanos();
     }
 
     void startTimeSlice() {
@@ -101,17 +113,23 @@ final class QueryThread extends Thread implements BatchMemory {
     long takeCpuNanos() {
         long previousNanos = accountedCpuNanos;
         accountedCpuNanos = THREADS.getCurrentThreadCpuTime();
+        if (isInBackground() && accountedCpuNanos - reportedCpuNanos >= REPORT_INTERVAL_NANOS) {
+            long waitNanos = Math.max(reportedWaitNanos, RunQueueClock.readWaitNanos());
+            scheduler.throttle.recordUsage(accountedCpuNanos - reportedCpuNanos, waitNanos - reportedWaitNanos);
+            reportedCpuNanos = accountedCpuNanos;
+            reportedWaitNanos = waitNanos;
+        }
         return accountedCpuNanos - previousNanos;
     }
 
-    void grantSlot(Request request) {
+    void grantSlot(SlotRequest request) {
         grant = request;
         LockSupport.unpark(this);
     }
 
     @Nullable
-    Request takeGrant() {
-        Request request = grant;
+    SlotRequest takeGrant() {
+        SlotRequest request = grant;
         if (request != null) {
             grant = null;
         }
@@ -119,12 +137,12 @@ final class QueryThread extends Thread implements BatchMemory {
     }
 
     /** A separate method, so that an idle thread's stack does not keep its last query's data reachable. */
-    private boolean runRequest(@Nullable Request request) {
+    private boolean runRequest(@Nullable SlotRequest request) {
         if (request == null) {
             return false;
         }
-        if (hasNormalPriority && !request.hasNormalPriority) {
-            lowerPriority();
+        if (request.pool != pool) {
+            moveToBackground();
         }
         startTimeSlice();
         takeCpuNanos();

@@ -10,10 +10,12 @@ import io.livemirror.execution.memory.MemoryPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,7 +97,7 @@ final class QuerySchedulerTest {
             tasks.stream()
                     .map(task -> CompletableFuture.runAsync(
                             () -> task.runParallel(400, () -> _ -> {
-                                int count = QueryThread.getCurrent().hasNormalPriority ? 0 : 1;
+                                int count = QueryThread.getCurrent().isInBackground() ? 1 : 0;
                                 peakCount.accumulateAndGet(runningCount.addAndGet(count), Math::max);
                                 spinBriefly();
                                 runningCount.addAndGet(-count);
@@ -105,6 +107,62 @@ final class QuerySchedulerTest {
                     .forEach(CompletableFuture::join);
         }
         assertThat(peakCount.get()).isBetween(1, 2);
+    }
+
+    /** The long query keeps the only background slot, because it never yields. */
+    @Test
+    void shortQueryDoesNotWaitForBackgroundSlots() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            CompletableFuture<Void> isInBackground = new CompletableFuture<>();
+            CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+            QueryTask scan = scheduler.createTask(false);
+            scan.start(() -> {
+                while (!QueryThread.getCurrent().isInBackground()) {
+                    scan.yieldSlot();
+                }
+                isInBackground.complete(null);
+                mayEnd.join();
+            });
+            isInBackground.join();
+            scheduler.createTask(true).start(() -> mayEnd.complete(null));
+            assertThat(mayEnd).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void throttleRemovesSlotsWhileThreadsWaitForCoresAndRestoresThem() {
+        SlotPool pool = new SlotPool(16, _ -> {});
+        BackgroundThrottle throttle = new BackgroundThrottle(pool);
+        List<Integer> slotCounts = new ArrayList<>();
+        for (int tick = 0; tick < 9; tick++) {
+            throttle.recordUsage(100, tick < 7 ? 90 : 1);
+            throttle.adjustSlotCount();
+            slotCounts.add(pool.getSlotCount());
+        }
+        assertThat(slotCounts).containsExactly(12, 9, 6, 4, 3, 2, 2, 3, 4);
+    }
+
+    @Test
+    void everyQueryCompletesWhileTheSlotCountChanges() {
+        AtomicLong itemCount = new AtomicLong();
+        try (QueryScheduler scheduler = new QueryScheduler(4, memory)) {
+            CompletableFuture<Void> completion =
+                    CompletableFuture.allOf(Stream.generate(() -> scheduler.createTask(false))
+                            .limit(6)
+                            .map(task -> CompletableFuture.runAsync(
+                                    () -> task.runParallel(400, () -> _ -> {
+                                        spinBriefly();
+                                        itemCount.incrementAndGet();
+                                    }),
+                                    task::start))
+                            .toArray(CompletableFuture<?>[]::new));
+            Random random = new Random(3);
+            while (!completion.isDone()) {
+                scheduler.background.setSlotCount(1 + random.nextInt(4));
+                LockSupport.parkNanos(500_000);
+            }
+        }
+        assertThat(itemCount.get()).isEqualTo(6 * 400);
     }
 
     @Test

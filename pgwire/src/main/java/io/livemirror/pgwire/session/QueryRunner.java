@@ -187,6 +187,7 @@ final class QueryRunner {
                 context,
                 context::readVirtualTable,
                 createSnapshotOptions(select.maxStaleness()),
+                state.service.statistics::getLastRowCount,
                 transaction.acquireSnapshot(catalog, !listTables(plan).isEmpty()),
                 state.settings.getValue(Settings.AGGREGATE_CACHE),
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),

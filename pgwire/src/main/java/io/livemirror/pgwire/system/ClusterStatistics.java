@@ -19,6 +19,7 @@ public final class ClusterStatistics {
     private static final long WAIT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long MAX_WAIT_MILLIS = 100;
+    private static final int NODES_PER_AGE_STEP = 8;
 
     private record TableSize(long rowCount, long fileBytes, Map<Integer, ColumnStatistics> columnRanges) {
         static final TableSize EMPTY = new TableSize(0, 0, Map.of());
@@ -41,7 +42,7 @@ public final class ClusterStatistics {
     public ClusterStatistics(StatusExchange exchange, Clock clock) {
         this.exchange = exchange;
         this.clock = clock;
-        refreshStartNanos = clock.getMonotonicNanos() - WAIT_AGE_NANOS;
+        refreshStartNanos = clock.getMonotonicNanos() - TimeUnit.DAYS.toNanos(1);
         sample = new Sample(refreshStartNanos, Map.of());
     }
 
@@ -50,13 +51,18 @@ public final class ClusterStatistics {
         return new TableStatistics(size.rowCount, size.columnRanges);
     }
 
+    /** Returns a table's row count from the last collection, or 0. It never blocks. */
+    public long getLastRowCount(int tableId) {
+        return sample.sizesByTableId.getOrDefault(tableId, TableSize.EMPTY).rowCount;
+    }
+
     public long getFileBytes(int tableId) {
         return getSize(tableId).fileBytes;
     }
 
     private TableSize getSize(int tableId) {
         long nowNanos = clock.getMonotonicNanos();
-        long ageNanos = nowNanos - sample.timeNanos;
+        long ageNanos = scaleAge(nowNanos - sample.timeNanos);
         if (ageNanos >= REFRESH_AGE_NANOS) {
             CompletableFuture<Boolean> started = startRefresh(nowNanos);
             if (ageNanos >= WAIT_AGE_NANOS) {
@@ -66,8 +72,13 @@ public final class ClusterStatistics {
         return sample.sizesByTableId.getOrDefault(tableId, TableSize.EMPTY);
     }
 
+    /** Every gateway asks every node, so a large cluster collects less often and a node's cost stays constant. */
+    private long scaleAge(long ageNanos) {
+        return ageNanos / Math.ceilDiv(Math.max(1, exchange.getNodeCount()), NODES_PER_AGE_STEP);
+    }
+
     private synchronized CompletableFuture<Boolean> startRefresh(long nowNanos) {
-        if (nowNanos - refreshStartNanos >= REFRESH_AGE_NANOS) {
+        if (scaleAge(nowNanos - refreshStartNanos) >= REFRESH_AGE_NANOS) {
             refreshStartNanos = nowNanos;
             refresh = CompletableFuture.supplyAsync(this::collectSample, Thread::startVirtualThread)
                     .completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);

@@ -68,6 +68,10 @@ public final class StatusExchange {
         return report == null || report.signalResult() == null ? SessionSignal.Result.NOT_FOUND : report.signalResult();
     }
 
+    int getNodeCount() {
+        return catalogService.getCatalog().nodes().size();
+    }
+
     /** Blocks, and returns the reports of the nodes that answered by node id. */
     SortedMap<Integer, Report> collectReports(Topic topic) {
         return collectReports(catalogService.getCatalog().nodes().keySet(), new Request(topic, null));

@@ -68,8 +68,9 @@ final class LocalNode {
         Files.createDirectories(clusterDirectory.resolve("logs"));
         writeConfig();
         List<String> command = new ArrayList<>();
-        if (Files.isExecutable(SETSID)) {
-            // Its own session keeps the node running when the terminal closes or sends an interrupt.
+        // Its own session keeps the node running when the terminal closes or sends an interrupt. It has a cost: with
+        // Linux's autogroups, the low priority of a node's scans does not yield to the replay of another session.
+        if (!options.stopsWithCaller() && Files.isExecutable(SETSID)) {
             command.add(SETSID.toString());
         }
         String cpuList = options.cpuLists().get(id);

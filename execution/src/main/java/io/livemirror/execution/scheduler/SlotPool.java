@@ -1,0 +1,182 @@
+package io.livemirror.execution.scheduler;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots and threads of one OS priority. Slots go to the requests with the earliest deadlines, so urgent queries go
+ * first, and a long one still gets a time slice once it has waited for its delay. Each pool has its own lock, which a
+ * descheduled thread of the other pool therefore cannot hold.
+ */
+final class SlotPool {
+    private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int MAX_IDLE_THREADS_PER_SLOT = 4;
+    private static final long IDLE_THREAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final int maxIdleThreadCount;
+    private final Consumer<SlotRequest> threadFactory;
+    private final PriorityQueue<SlotRequest> requests =
+            new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos));
+    // Last in, first out: the most recently used thread has the warmest cache, and surplus threads time out.
+    private final Deque<QueryThread> idleThreads = new ArrayDeque<>();
+    private volatile int slotCount;
+    /** Negative after the slot count was lowered, until enough threads have yielded. */
+    private volatile int freeSlotCount;
+
+    private volatile @Nullable SlotRequest firstRequest;
+    private volatile boolean isClosed;
+
+    /** {@code threadFactory} starts a thread for a request that has a slot. */
+    SlotPool(int slotCount, Consumer<SlotRequest> threadFactory) {
+        this.slotCount = slotCount;
+        this.threadFactory = threadFactory;
+        freeSlotCount = slotCount;
+        maxIdleThreadCount = MAX_IDLE_THREADS_PER_SLOT * slotCount;
+    }
+
+    int getSlotCount() {
+        return slotCount;
+    }
+
+    void setSlotCount(int newSlotCount) {
+        int addedCount;
+        synchronized (this) {
+            addedCount = newSlotCount - slotCount;
+            slotCount = newSlotCount;
+            freeSlotCount = freeSlotCount + Math.min(0, addedCount);
+        }
+        for (int index = 0; index < addedCount; index++) {
+            releaseSlot();
+        }
+    }
+
+    /** Runs {@code body} on one of the pool's threads once a slot is free. */
+    SlotRequest submitBody(QueryTask task, Runnable body) {
+        SlotRequest request = new SlotRequest(this, task, body, null);
+        if (takeSlotOrEnqueue(request)) {
+            grantSlot(request);
+        }
+        return request;
+    }
+
+    synchronized void withdrawRequest(SlotRequest request) {
+        if (requests.remove(request)) {
+            firstRequest = requests.peek();
+        }
+    }
+
+    void acquireSlot(QueryTask task, QueryThread thread) {
+        if (!takeSlotOrEnqueue(new SlotRequest(this, task, null, thread))) {
+            while (thread.takeGrant() == null) {
+                LockSupport.park(this);
+            }
+        }
+        thread.startTimeSlice();
+    }
+
+    void releaseSlot() {
+        SlotRequest next = pollRequestOrFreeSlot();
+        if (next != null) {
+            grantSlot(next);
+        }
+    }
+
+    /** Returns whether {@code thread} must give up its slot, because it was removed or a more urgent request waits. */
+    boolean isSlotRequested(QueryTask task, QueryThread thread, long nowNanos) {
+        if (freeSlotCount < 0) {
+            return true;
+        }
+        SlotRequest first = firstRequest;
+        if (first == null || first.task == task) {
+            return false;
+        }
+        long delayNanos = task.getDelayNanos();
+        boolean mayPreempt = first.delayNanos < delayNanos || nowNanos - thread.sliceStartNanos > TIME_SLICE_NANOS;
+        return mayPreempt && first.deadlineNanos - nowNanos < delayNanos;
+    }
+
+    /** Gives up the slot of a thread whose body has returned, and returns its next request, or null if it must end. */
+    @Nullable
+    SlotRequest waitForNextRequest(QueryThread thread) {
+        SlotRequest next;
+        boolean isSurplus;
+        synchronized (this) {
+            next = pollRequestOrFreeSlot();
+            if (next != null && next.thread == null) {
+                return next;
+            }
+            // Each long query moves a thread to the background pool, from which it cannot return.
+            isSurplus = idleThreads.size() >= maxIdleThreadCount;
+            if (!isSurplus) {
+                idleThreads.push(thread);
+            }
+        }
+        if (next != null) {
+            grantSlot(next);
+        }
+        return isSurplus ? null : waitForGrant(thread);
+    }
+
+    /** Ends idle threads, and the others when their work is done. */
+    synchronized void close() {
+        isClosed = true;
+        idleThreads.forEach(LockSupport::unpark);
+    }
+
+    private @Nullable SlotRequest waitForGrant(QueryThread thread) {
+        long idleStartNanos = System.nanoTime();
+        while (true) {
+            SlotRequest granted = thread.takeGrant();
+            if (granted != null) {
+                return granted;
+            }
+            if ((isClosed || System.nanoTime() - idleStartNanos >= IDLE_THREAD_TIMEOUT_NANOS)
+                    && removeIdleThread(thread)) {
+                return null;
+            }
+            LockSupport.parkNanos(this, IDLE_THREAD_TIMEOUT_NANOS);
+        }
+    }
+
+    private synchronized boolean removeIdleThread(QueryThread thread) {
+        return idleThreads.remove(thread);
+    }
+
+    private synchronized @Nullable QueryThread pollIdleThread() {
+        return idleThreads.poll();
+    }
+
+    private synchronized boolean takeSlotOrEnqueue(SlotRequest request) {
+        if (freeSlotCount > 0) {
+            freeSlotCount = freeSlotCount - 1;
+            return true;
+        }
+        requests.add(request);
+        firstRequest = requests.peek();
+        return false;
+    }
+
+    private synchronized @Nullable SlotRequest pollRequestOrFreeSlot() {
+        if (requests.isEmpty() || freeSlotCount < 0) {
+            freeSlotCount = freeSlotCount + 1;
+            return null;
+        }
+        SlotRequest next = requests.poll();
+        firstRequest = requests.peek();
+        return next;
+    }
+
+    private void grantSlot(SlotRequest request) {
+        QueryThread thread = request.thread == null ? pollIdleThread() : request.thread;
+        if (thread == null) {
+            threadFactory.accept(request);
+        } else {
+            thread.grantSlot(request);
+        }
+    }
+}

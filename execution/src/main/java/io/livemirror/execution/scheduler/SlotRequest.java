@@ -1,0 +1,23 @@
+package io.livemirror.execution.scheduler;
+
+import org.jspecify.annotations.Nullable;
+
+/** A request for a slot of {@code pool}: to start {@code body}, or to resume {@code thread}. */
+final class SlotRequest {
+    final SlotPool pool;
+    final QueryTask task;
+    final @Nullable Runnable body;
+    final @Nullable QueryThread thread;
+    final long delayNanos;
+    /** The arrival time plus the task's {@linkplain QueryTask#getDelayNanos delay}, on {@link System#nanoTime}. */
+    final long deadlineNanos;
+
+    SlotRequest(SlotPool pool, QueryTask task, @Nullable Runnable body, @Nullable QueryThread thread) {
+        this.pool = pool;
+        this.task = task;
+        this.body = body;
+        this.thread = thread;
+        delayNanos = task.getDelayNanos();
+        deadlineNanos = System.nanoTime() + delayNanos;
+    }
+}
