@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.livemirror.core.io.PacedCloser;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -33,6 +34,9 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
     private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
+
+    /** Each waiting deletion holds a file descriptor. */
+    private static final PacedCloser DELETED_FILE_CLOSER = new PacedCloser("file-deletion", 512);
 
     private final Path root;
     private final Path uploadDirectory;
@@ -105,7 +109,19 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     @Override
     public void delete(String key) throws IOException {
-        Files.deleteIfExists(resolveKey(key));
+        Path path = resolveKey(key);
+        FileChannel channel;
+        try {
+            // While the file is open, removing its name frees no blocks.
+            channel = FileChannel.open(path, READ);
+        } catch (NoSuchFileException _) {
+            return;
+        }
+        try {
+            Files.deleteIfExists(path);
+        } finally {
+            DELETED_FILE_CLOSER.scheduleClose(channel);
+        }
     }
 
     interface ContentSink {

@@ -1,0 +1,34 @@
+package io.livemirror.core.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class PacedCloserTest {
+    @Test
+    void closesOneResourceAtATimeAndLeavesOverflowToTheCaller() {
+        PacedCloser closer = new PacedCloser("closer", 2);
+        List<String> closedNames = new CopyOnWriteArrayList<>();
+        CompletableFuture<Boolean> firstStarted = new CompletableFuture<>();
+        CompletableFuture<Boolean> firstReleased = new CompletableFuture<>();
+        CompletableFuture<Boolean> lastClosed = new CompletableFuture<>();
+        closer.scheduleClose(() -> {
+            firstStarted.complete(true);
+            firstReleased.join();
+            closedNames.add("first");
+        });
+        firstStarted.join();
+
+        closer.scheduleClose(() -> closedNames.add("second"));
+        closer.scheduleClose(() -> lastClosed.complete(true));
+        closer.scheduleClose(() -> closedNames.add("overflow"));
+        assertThat(closedNames).containsExactly("overflow");
+
+        firstReleased.complete(true);
+        lastClosed.join();
+        assertThat(closedNames).containsExactly("overflow", "first", "second");
+    }
+}
