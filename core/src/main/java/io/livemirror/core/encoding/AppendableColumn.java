@@ -99,26 +99,27 @@ public final class AppendableColumn implements EncodedColumn {
             int runLength = Math.min(end - position, BLOCK_ROW_COUNT - tail.getRowCount());
             int arrayVersion = tail.getArrayVersion();
             tail.appendRange(vector, position, runLength);
+            ColumnStatistics appended = computeStatistics(vector, position, position + runLength);
             if (tail.getRowCount() == BLOCK_ROW_COUNT) {
-                encodeTail();
+                encodeTail(generation.getTailStatistics().merge(appended));
             } else {
-                publishTail(computeStatistics(vector, position, position + runLength), arrayVersion);
+                publishTail(appended, arrayVersion);
             }
             position += runLength;
         }
     }
 
     /**
-     * Loads what the next append to each of {@code columns} needs, in loops whose cache misses overlap. The caller must
+     * Loads what an append of {@code count} rows to each of {@code columns} needs, in loops whose cache misses overlap. The caller must
      * store the meaningless result, or the compiler removes the loads.
      */
-    public static long prefetchTails(AppendableColumn[] columns) {
+    public static long prefetchTails(AppendableColumn[] columns, int count) {
         long bits = 0;
         for (AppendableColumn column : columns) {
             bits += column.generation.tailMinimum + column.tail.getRowCount();
         }
         for (AppendableColumn column : columns) {
-            bits += column.tail.touchEnd();
+            bits += column.tail.touchEnd(count);
         }
         return bits;
     }
@@ -141,8 +142,11 @@ public final class AppendableColumn implements EncodedColumn {
         Generation.TAIL_ROW_COUNT.setRelease(current, tail.getRowCount());
     }
 
-    private void encodeTail() {
-        EncodedBlock encoded = encoder.encodeBlock(tail.toVector(), BLOCK_ROW_COUNT);
+    private void encodeTail(ColumnStatistics statistics) {
+        ColumnVector vector = tail.toVector();
+        EncodedBlock encoded = vector instanceof LongVector longs
+                ? BlockEncoder.encodeLongs(longs, BLOCK_ROW_COUNT, statistics)
+                : encoder.encodeBlock(vector, BLOCK_ROW_COUNT);
         MemorySegment data = encoded.size() == 0 ? MemorySegment.NULL : allocator.allocate(encoded.size(), Long.BYTES);
         MemorySegment.copy(encoded.data(), 0, data, Layouts.BYTE, 0, encoded.size());
         Generation previous = generation;

@@ -33,6 +33,7 @@ public final class BlockEncoder {
         final int[] codes = new int[EncodedColumn.BLOCK_ROW_COUNT];
         final long[] widenedCodes = new long[EncodedColumn.BLOCK_ROW_COUNT];
         final byte[] output = new byte[1 << 17];
+        final ShortStringCache shortStrings = new ShortStringCache();
     }
 
     public BlockEncoder() {
@@ -50,7 +51,7 @@ public final class BlockEncoder {
 
     public EncodedBlock encodeBlock(ColumnVector vector, int rowCount) {
         if (vector instanceof LongVector longs) {
-            return packLongs(Encoding.PACKED, longs.values(), longs.nulls(), rowCount);
+            return encodeLongs(longs, rowCount, computeStatistics(longs.values(), longs.nulls(), 0, rowCount));
         }
         if (!isDictionaryClosed) {
             EncodedBlock block = tryEncodeCodes(vector, rowCount);
@@ -63,12 +64,23 @@ public final class BlockEncoder {
         return encodeBytes(Vectors.toBytes(vector, rowCount), rowCount);
     }
 
+    /** Encodes longs whose exact {@code statistics} are known. */
+    static EncodedBlock encodeLongs(LongVector longs, int rowCount, ColumnStatistics statistics) {
+        return packLongs(Encoding.PACKED, longs.values(), longs.nulls(), rowCount, statistics);
+    }
+
     private @Nullable EncodedBlock tryEncodeCodes(ColumnVector vector, int rowCount) {
         if (interner == null) {
             interner = new StringInterner(0);
         }
         Workspace workspace = WORKSPACES.get();
-        interner.internRows(vector, rowCount, workspace.codes);
+        if (!(vector instanceof BytesVector bytes
+                && workspace.shortStrings.tryInternRows(interner, bytes, rowCount, workspace.codes))) {
+            if (interner.getSize() > maxDictionarySize) {
+                return null;
+            }
+            interner.internRows(vector, rowCount, workspace.codes);
+        }
         if (interner.getSize() == 0) {
             // All rows are null, and a dictionary vector needs an entry.
             return encodeBytes(Vectors.toBytes(vector, rowCount), rowCount);
@@ -87,7 +99,8 @@ public final class BlockEncoder {
             return null;
         }
         dictionary = interner.getDictionary();
-        return packLongs(Encoding.DICTIONARY, workspace.widenedCodes, vector.nulls(), rowCount);
+        ColumnStatistics statistics = computeStatistics(workspace.widenedCodes, vector.nulls(), 0, rowCount);
+        return packLongs(Encoding.DICTIONARY, workspace.widenedCodes, vector.nulls(), rowCount, statistics);
     }
 
     static ColumnStatistics computeStatistics(long[] values, boolean @Nullable [] nulls, int from, int to) {
@@ -111,18 +124,15 @@ public final class BlockEncoder {
         return new ColumnStatistics(minimum, maximum, anyNull != 0);
     }
 
-    private static EncodedBlock packLongs(Encoding encoding, long[] values, boolean @Nullable [] nulls, int rowCount) {
-        ColumnStatistics statistics = computeStatistics(values, nulls, 0, rowCount);
+    private static EncodedBlock packLongs(
+            Encoding encoding, long[] values, boolean @Nullable [] nulls, int rowCount, ColumnStatistics statistics) {
         int width = PackedBlock.computeWidth(statistics);
         long base = PackedBlock.computeBase(statistics, width);
         int offset = NullBitmaps.computeByteSize(rowCount, statistics);
         int size = offset + PackedBlock.padRowCount(rowCount) * width;
         byte[] output = WORKSPACES.get().output;
         if (width > 0) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                // Each store overwrites the excess high bytes of the previous one.
-                ByteArrays.putLong(output, offset + rowIndex * width, values[rowIndex] - base);
-            }
+            PackedValues.packDifferences(values, rowCount, base, width, output, offset);
             Arrays.fill(output, offset + rowCount * width, size, (byte) 0);
         }
         if (nulls != null && statistics.hasNulls()) {
@@ -149,10 +159,7 @@ public final class BlockEncoder {
 
     private static void writeNullBitmap(boolean[] nulls, int rowCount, byte[] output) {
         for (int wordStart = 0; wordStart < rowCount; wordStart += Long.SIZE) {
-            long word = 0;
-            for (int bit = Math.min(Long.SIZE, rowCount - wordStart) - 1; bit >= 0; bit--) {
-                word = word << 1 | (1 - NullFlags.countPresent(nulls, wordStart + bit));
-            }
+            long word = NullFlags.packFlags(nulls, wordStart, Math.min(Long.SIZE, rowCount - wordStart));
             ByteArrays.putLong(output, wordStart / Byte.SIZE, word);
         }
     }
@@ -183,7 +190,7 @@ public final class BlockEncoder {
         // The padding lets readers copy a value in whole words.
         int size = Math.toIntExact(suffixesStart + suffixByteCount + Long.BYTES);
         byte[] reusable = WORKSPACES.get().output;
-        byte[] output = size <= reusable.length ? reusable : new byte[size];
+        byte[] output = size + Long.BYTES <= reusable.length ? reusable : new byte[size + Long.BYTES];
         boolean[] nulls = vector.nulls();
         if (nulls != null && hasNulls) {
             writeNullBitmap(nulls, rowCount, output);
@@ -195,7 +202,7 @@ public final class BlockEncoder {
             if (!vector.isNull(rowIndex)) {
                 int length = vector.lengths()[rowIndex] - prefixLength;
                 int start = vector.starts()[rowIndex] + prefixLength;
-                System.arraycopy(vector.data(), start, output, suffixesStart + position, length);
+                ByteArrays.copyPadded(vector.data(), start, output, suffixesStart + position, length);
                 position += length;
             }
         }

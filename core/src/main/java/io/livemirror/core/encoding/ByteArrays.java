@@ -28,6 +28,16 @@ public final class ByteArrays {
         SHORTS.set(data, offset, value);
     }
 
+    /** Copies {@code length} bytes, and may overwrite 16 bytes from {@code targetStart} if there are fewer. */
+    static void copyPadded(byte[] source, int start, byte[] target, int targetStart, int length) {
+        if (length <= 2 * Long.BYTES && start + 2 * Long.BYTES <= source.length) {
+            putLong(target, targetStart, getLong(source, start));
+            putLong(target, targetStart + Long.BYTES, getLong(source, start + Long.BYTES));
+        } else {
+            System.arraycopy(source, start, target, targetStart, length);
+        }
+    }
+
     /** Returns the first {@code min(length, 8)} bytes as a long whose remaining bytes are zero. */
     public static long getPartialLong(byte[] data, int offset, int length) {
         if (offset + Long.BYTES <= data.length) {

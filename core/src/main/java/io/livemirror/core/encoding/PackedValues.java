@@ -39,4 +39,51 @@ final class PackedValues {
             target[targetOffset + index - from] = base + (int) loadDifference(data, offset, width, rowIndex);
         }
     }
+
+    /** Stores the difference of each value from {@code base} in {@code width} bytes, a word at a time. */
+    static void packDifferences(long[] values, int rowCount, long base, int width, byte[] output, int offset) {
+        int wordCount = rowCount * width / Long.BYTES;
+        switch (width) {
+            case 1 -> packBytes(values, wordCount, base, output, offset);
+            case 2 -> packShorts(values, wordCount, base, output, offset);
+            case 4 -> packInts(values, wordCount, base, output, offset);
+            default -> packLongs(values, wordCount, base, output, offset);
+        }
+        for (int rowIndex = wordCount * Long.BYTES / width; rowIndex < rowCount; rowIndex++) {
+            // Each store overwrites the excess high bytes of the previous one.
+            ByteArrays.putLong(output, offset + rowIndex * width, values[rowIndex] - base);
+        }
+    }
+
+    private static void packBytes(long[] values, int wordCount, long base, byte[] output, int offset) {
+        for (int index = 0; index < wordCount; index++) {
+            long word = 0;
+            for (int lane = 0; lane < Long.BYTES; lane++) {
+                word |= ((values[8 * index + lane] - base) & 0xFF) << (lane * Byte.SIZE);
+            }
+            ByteArrays.putLong(output, offset + index * Long.BYTES, word);
+        }
+    }
+
+    private static void packShorts(long[] values, int wordCount, long base, byte[] output, int offset) {
+        for (int index = 0; index < wordCount; index++) {
+            long word = ((values[4 * index] - base) & 0xFFFF)
+                    | ((values[4 * index + 1] - base) & 0xFFFF) << 16
+                    | ((values[4 * index + 2] - base) & 0xFFFF) << 32
+                    | (values[4 * index + 3] - base) << 48;
+            ByteArrays.putLong(output, offset + index * Long.BYTES, word);
+        }
+    }
+
+    private static void packInts(long[] values, int wordCount, long base, byte[] output, int offset) {
+        for (int index = 0; index < 2 * wordCount; index++) {
+            ByteArrays.putInt(output, offset + index * Integer.BYTES, (int) (values[index] - base));
+        }
+    }
+
+    private static void packLongs(long[] values, int wordCount, long base, byte[] output, int offset) {
+        for (int index = 0; index < wordCount; index++) {
+            ByteArrays.putLong(output, offset + index * Long.BYTES, values[index] - base);
+        }
+    }
 }

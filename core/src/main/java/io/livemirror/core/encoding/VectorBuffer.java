@@ -23,6 +23,8 @@ public final class VectorBuffer {
 
     private static final int MAX_DATA_SIZE = Integer.MAX_VALUE - (1 << 16);
     private static final int MAX_INHERITED_DATA_SIZE = 1 << 16;
+    private static final int LONGS_PER_LINE = 8;
+    private static final int TOUCHED_BYTES_PER_STRING = 10;
     private static final int[] NO_INTS = {};
 
     private final boolean holdsLongs;
@@ -66,15 +68,24 @@ public final class VectorBuffer {
         return dataSize;
     }
 
-    /** Returns a meaningless value that depends on the memory that the next append writes first. */
-    long touchEnd() {
+    /**
+     * Returns a meaningless value that depends on the cache lines that appending {@code count} rows writes. Stores
+     * complete in order, so their misses would not overlap as those of loads do.
+     */
+    long touchEnd(int count) {
+        int endIndex = rowCount + count + LONGS_PER_LINE - 1;
         long bits = rowCount < nulls.length && nulls[rowCount] ? 1 : 0;
-        if (holdsLongs) {
-            return rowCount < longs.length ? bits + longs[rowCount] : bits;
+        for (int index = rowCount; index < Math.min(endIndex, longs.length); index += LONGS_PER_LINE) {
+            bits += longs[index];
         }
-        return rowCount < starts.length && dataSize < data.length
-                ? bits + starts[rowCount] + lengths[rowCount] + data[dataSize]
-                : bits;
+        for (int index = rowCount; index < Math.min(endIndex, starts.length); index += 2 * LONGS_PER_LINE) {
+            bits += starts[index] + lengths[index];
+        }
+        int dataEnd = holdsLongs ? 0 : Math.min(data.length, dataSize + count * TOUCHED_BYTES_PER_STRING);
+        for (int index = dataSize; index < dataEnd; index += LONGS_PER_LINE * Long.BYTES) {
+            bits += data[index];
+        }
+        return bits;
     }
 
     /** Returns a number that changes whenever an earlier result of {@link #toVector} stops seeing the appended rows. */
@@ -127,7 +138,7 @@ public final class VectorBuffer {
         int targetIndex = rowCount;
         if (vector instanceof LongVector source) {
             System.arraycopy(source.values(), offset, extendLongs(count), targetIndex, count);
-        } else {
+        } else if (!(vector instanceof BytesVector bytes && tryAppendContiguous(bytes, offset, count))) {
             for (int rowIndex = offset; rowIndex < offset + count; rowIndex++) {
                 appendString(vector, rowIndex);
             }
@@ -136,6 +147,33 @@ public final class VectorBuffer {
         if (sourceNulls != null) {
             System.arraycopy(sourceNulls, offset, getMutableNulls(), targetIndex, count);
         }
+    }
+
+    /** Copies strings that follow one another in their array in one step, and returns false for any others. */
+    private boolean tryAppendContiguous(BytesVector source, int offset, int count) {
+        if (count < 2) {
+            return false;
+        }
+        int[] sourceStarts = source.starts();
+        int[] sourceLengths = source.lengths();
+        int gaps = 0;
+        for (int index = offset + 1; index < offset + count; index++) {
+            gaps |= sourceStarts[index] - sourceStarts[index - 1] - sourceLengths[index - 1];
+        }
+        if (gaps != 0) {
+            return false;
+        }
+        int start = sourceStarts[offset];
+        int byteCount = sourceStarts[offset + count - 1] + sourceLengths[offset + count - 1] - start;
+        reserveBytes(count, byteCount);
+        System.arraycopy(source.data(), start, data, dataSize, byteCount);
+        System.arraycopy(sourceLengths, offset, lengths, rowCount, count);
+        for (int index = 0; index < count; index++) {
+            starts[rowCount + index] = sourceStarts[offset + index] - start + dataSize;
+        }
+        rowCount += count;
+        dataSize += byteCount;
+        return true;
     }
 
     /** Copies the rows {@code rowIndexes[from..to)} of {@code vector}. */
@@ -270,12 +308,7 @@ public final class VectorBuffer {
     }
 
     private void storeBytes(int rowIndex, byte[] source, int start, int length) {
-        if (length <= 2 * Long.BYTES && start + 2 * Long.BYTES <= source.length) {
-            ByteArrays.putLong(data, dataSize, ByteArrays.getLong(source, start));
-            ByteArrays.putLong(data, dataSize + Long.BYTES, ByteArrays.getLong(source, start + Long.BYTES));
-        } else {
-            System.arraycopy(source, start, data, dataSize, length);
-        }
+        ByteArrays.copyPadded(source, start, data, dataSize, length);
         starts[rowIndex] = dataSize;
         lengths[rowIndex] = length;
         dataSize += length;

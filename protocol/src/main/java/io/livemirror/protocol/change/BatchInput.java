@@ -9,6 +9,7 @@ import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link BatchOutput} wrote. The input is untrusted, so reads and allocations are bounded. */
 final class BatchInput {
@@ -17,10 +18,13 @@ final class BatchInput {
 
     private final byte[] bytes;
     private final int limit;
+    private final @Nullable DecodeArrays reusedArrays;
+    private long[] scratch = {};
     private int position;
     private long allocationBudget = 2L * ChangeBatchCodec.MAX_BATCH_BYTES;
 
-    BatchInput(ByteBuffer buffer) {
+    BatchInput(ByteBuffer buffer, @Nullable DecodeArrays reusedArrays) {
+        this.reusedArrays = reusedArrays;
         if (buffer.hasArray()) {
             bytes = buffer.array();
             position = buffer.arrayOffset() + buffer.position();
@@ -60,16 +64,41 @@ final class BatchInput {
         return (int) value;
     }
 
+    /** Reads into a new array of exactly {@code count} values. */
     long[] readPacked(int count) {
         chargeAllocation((long) count * Long.BYTES);
-        long[] values = new long[count];
+        return unpackValues(count, new long[count]);
+    }
+
+    /** Reads the values of a column, whose array can be longer. */
+    long[] readColumnValues(int count) {
+        if (reusedArrays == null) {
+            return readPacked(count);
+        }
+        return unpackValues(count, reusedArrays.acquireLongs(count));
+    }
+
+    /** Reads into an array that the next call overwrites, and that can be longer. */
+    long[] readTemporary(int count) {
+        chargeAllocation((long) count * Long.BYTES);
+        if (scratch.length < count) {
+            scratch = reusedArrays == null ? new long[count] : reusedArrays.acquireLongs(count);
+        }
+        return unpackValues(count, scratch);
+    }
+
+    int[] allocateInts(int count) {
+        return reusedArrays == null ? new int[count] : reusedArrays.acquireInts(count);
+    }
+
+    private long[] unpackValues(int count, long[] values) {
         if (count == 0) {
             return values;
         }
         long minimum = readSigned();
         int bitWidth = readBounded("bitWidth", Long.SIZE);
         if (bitWidth == 0) {
-            Arrays.fill(values, minimum);
+            Arrays.fill(values, 0, count, minimum);
             return values;
         }
         int start = advance((count * bitWidth + 7) / 8);
@@ -85,13 +114,14 @@ final class BatchInput {
     byte[] readCompressed(long length) {
         chargeAllocation(length);
         int compressedLength = readBounded("compressedLength", ChangeBatchCodec.MAX_BATCH_BYTES);
+        int start = advance(compressedLength == 0 ? (int) length : compressedLength);
+        byte[] data = reusedArrays == null ? new byte[(int) length] : reusedArrays.acquireBytes((int) length);
         if (compressedLength == 0) {
-            int start = advance((int) length);
-            return Arrays.copyOfRange(bytes, start, position);
+            System.arraycopy(bytes, start, data, 0, (int) length);
+            return data;
         }
-        byte[] data = new byte[(int) length];
         try {
-            int actualLength = DECOMPRESSOR.decompress(bytes, advance(compressedLength), compressedLength, data, 0);
+            int actualLength = DECOMPRESSOR.decompress(bytes, start, compressedLength, data, 0, (int) length);
             if (actualLength != length) {
                 throw createMalformed("a column has %d bytes instead of %d".formatted(actualLength, length));
             }

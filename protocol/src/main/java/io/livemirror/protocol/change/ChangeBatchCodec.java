@@ -2,6 +2,7 @@ package io.livemirror.protocol.change;
 
 import static io.livemirror.protocol.change.BatchInput.createMalformed;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
@@ -34,17 +35,23 @@ public final class ChangeBatchCodec {
     private ChangeBatchCodec() {}
 
     public static BatchHeader decodeHeader(ByteBuffer encoded) {
-        return readHeader(new BatchInput(encoded));
+        return readHeader(new BatchInput(encoded, null));
     }
 
     /** Decodes a batch that {@link #decodeAndValidate} has accepted. */
     public static ChangeBatch decode(ByteBuffer encoded, SchemaResolver schemas) {
-        return readBatch(new BatchInput(encoded), schemas, false);
+        return readBatch(new BatchInput(encoded, null), schemas, false);
+    }
+
+    /** Like {@link #decode(ByteBuffer, SchemaResolver)}, but the result is valid only until {@code arrays} are used again. */
+    public static ChangeBatch decode(ByteBuffer encoded, SchemaResolver schemas, DecodeArrays arrays) {
+        arrays.releaseAll();
+        return readBatch(new BatchInput(encoded, arrays), schemas, false);
     }
 
     /** Decodes an untrusted batch, and throws a {@code LivemirrorException} unless it can be replayed. */
     public static ChangeBatch decodeAndValidate(ByteBuffer encoded, SchemaResolver schemas) {
-        return readBatch(new BatchInput(encoded), schemas, true);
+        return readBatch(new BatchInput(encoded, null), schemas, true);
     }
 
     static void writeHeader(BatchHeader header, BatchOutput output) {
@@ -108,26 +115,13 @@ public final class ChangeBatchCodec {
         int tableId = input.readBounded("tableId", Integer.MAX_VALUE);
         int version = input.readBounded("schemaVersion", Integer.MAX_VALUE);
         int changeCount = input.readBounded("changeCount", MAX_ELEMENT_COUNT);
-        long[] operationCodes = input.readPacked(changeCount);
-        long[] transactionDeltas = input.readPacked(changeCount);
-        byte[] operations = new byte[changeCount];
-        int[] transactionIndexes = new int[changeCount];
+        byte[] operations = readOperations(input, changeCount);
+        int[] transactionIndexes = readTransactionIndexes(input, changeCount, transactionCount);
         int rowCount = 0;
         int keyCount = 0;
-        int transactionIndex = 0;
-        for (int index = 0; index < changeCount; index++) {
-            long delta = transactionDeltas[index];
-            if (operationCodes[index] < 0
-                    || operationCodes[index] > Operation.LOAD_END
-                    || delta < 0
-                    || delta >= transactionCount - transactionIndex) {
-                throw createMalformed("change %d has an invalid operation or transaction".formatted(index));
-            }
-            transactionIndex += (int) delta;
-            transactionIndexes[index] = transactionIndex;
-            operations[index] = (byte) operationCodes[index];
-            rowCount += Operation.hasRow(operations[index]) ? 1 : 0;
-            keyCount += Operation.hasKey(operations[index]) ? 1 : 0;
+        for (byte operation : operations) {
+            rowCount += Operation.countRows(operation);
+            keyCount += Operation.countKeys(operation);
         }
         List<SentColumn> sentRows = readColumns(input, rowCount);
         List<SentColumn> sentKeys = readColumns(input, keyCount);
@@ -153,6 +147,36 @@ public final class ChangeBatchCodec {
                 new Batch(rows, rowCount),
                 new Batch(mapper.mapKeyColumns(sentKeys, keyCount), keyCount),
                 omitted);
+    }
+
+    private static byte[] readOperations(BatchInput input, int changeCount) {
+        long[] codes = input.readTemporary(changeCount);
+        byte[] operations = new byte[changeCount];
+        for (int index = 0; index < changeCount; index++) {
+            if (codes[index] < 0 || codes[index] > Operation.LOAD_END) {
+                throw createInvalidChange(index);
+            }
+            operations[index] = (byte) codes[index];
+        }
+        return operations;
+    }
+
+    private static int[] readTransactionIndexes(BatchInput input, int changeCount, int transactionCount) {
+        long[] deltas = input.readTemporary(changeCount);
+        int[] transactionIndexes = new int[changeCount];
+        int transactionIndex = 0;
+        for (int index = 0; index < changeCount; index++) {
+            if (deltas[index] < 0 || deltas[index] >= transactionCount - transactionIndex) {
+                throw createInvalidChange(index);
+            }
+            transactionIndex += (int) deltas[index];
+            transactionIndexes[index] = transactionIndex;
+        }
+        return transactionIndexes;
+    }
+
+    private static LivemirrorException createInvalidChange(int changeIndex) {
+        return createMalformed("change %d has an invalid operation or transaction".formatted(changeIndex));
     }
 
     private static List<SentColumn> readColumns(BatchInput input, int rowCount) {

@@ -20,10 +20,20 @@ public final class Operation {
     private Operation() {}
 
     public static boolean hasRow(byte operation) {
-        return operation <= UPDATE_KEY;
+        return countRows(operation) != 0;
     }
 
     public static boolean hasKey(byte operation) {
-        return operation == UPDATE_KEY || operation == DELETE;
+        return countKeys(operation) != 0;
+    }
+
+    /** Returns 1 if the operation has a row and otherwise 0, without a branch to mispredict. */
+    public static int countRows(byte operation) {
+        return (1 << INSERT | 1 << UPDATE | 1 << UPDATE_KEY) >>> operation & 1;
+    }
+
+    /** Returns 1 if the operation has a key and otherwise 0, without a branch to mispredict. */
+    public static int countKeys(byte operation) {
+        return (1 << UPDATE_KEY | 1 << DELETE) >>> operation & 1;
     }
 }

@@ -7,14 +7,15 @@ import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import org.jspecify.annotations.Nullable;
 
 /** A decoded column of a batch, with the type that the client gave it. */
 record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable [] omitted) {
-    private static final int MAX_CACHED_TYPE_COUNT = 4096;
-    private static final ConcurrentMap<Long, DataType> TYPES_BY_CODE = new ConcurrentHashMap<>();
+    private static final int CACHE_SLOT_BITS = 8;
+    /** Direct-mapped. A race only repeats a lookup, because the elements are immutable. */
+    private static final @Nullable CachedType[] CACHED_TYPES = new CachedType[1 << CACHE_SLOT_BITS];
+
+    private record CachedType(long code, DataType type) {}
 
     /** Reads what {@link ColumnBuffer#drainTo} wrote. */
     static SentColumn read(BatchInput input, int rowCount) {
@@ -24,14 +25,13 @@ record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable 
         boolean[] nulls = null;
         boolean[] omitted = null;
         if (stateUnion != ChangeRow.PRESENT) {
-            long[] states = input.readPacked(rowCount);
-            nulls = (stateUnion & ChangeRow.NULL) == 0 ? null : matchState(states, ChangeRow.NULL);
-            omitted = (stateUnion & ChangeRow.OMITTED) == 0 ? null : matchState(states, ChangeRow.OMITTED);
+            long[] states = input.readTemporary(rowCount);
+            nulls = (stateUnion & ChangeRow.NULL) == 0 ? null : matchState(states, rowCount, ChangeRow.NULL);
+            omitted = (stateUnion & ChangeRow.OMITTED) == 0 ? null : matchState(states, rowCount, ChangeRow.OMITTED);
         }
-        long[] values = input.readPacked(rowCount);
         ColumnVector vector = type.getPhysicalType() == PhysicalType.LONG
-                ? new LongVector(values, nulls, type.scale())
-                : readBytes(input, values, nulls);
+                ? new LongVector(input.readColumnValues(rowCount), nulls, type.scale())
+                : readBytes(input, rowCount, nulls);
         return new SentColumn(id, type, vector, omitted);
     }
 
@@ -41,32 +41,33 @@ record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable 
 
     private static DataType resolveType(int oid, int typeModifier) {
         long code = (long) oid << 32 | Integer.toUnsignedLong(typeModifier);
-        DataType type = TYPES_BY_CODE.get(code);
-        if (type == null) {
-            type = DataType.findByOid(oid, typeModifier);
-            if (type == null) {
-                throw createMalformed("typeOid=%d is unknown".formatted(oid));
-            }
-            if (TYPES_BY_CODE.size() < MAX_CACHED_TYPE_COUNT) {
-                TYPES_BY_CODE.put(code, type);
-            }
+        int slotIndex = (int) ((code * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_SLOT_BITS));
+        CachedType cached = CACHED_TYPES[slotIndex];
+        if (cached != null && cached.code == code) {
+            return cached.type;
         }
+        DataType type = DataType.findByOid(oid, typeModifier);
+        if (type == null) {
+            throw createMalformed("typeOid=%d is unknown".formatted(oid));
+        }
+        CACHED_TYPES[slotIndex] = new CachedType(code, type);
         return type;
     }
 
-    private static boolean[] matchState(long[] states, byte state) {
-        boolean[] flags = new boolean[states.length];
+    private static boolean[] matchState(long[] states, int rowCount, byte state) {
+        boolean[] flags = new boolean[rowCount];
         for (int index = 0; index < flags.length; index++) {
             flags[index] = states[index] == state;
         }
         return flags;
     }
 
-    private static BytesVector readBytes(BatchInput input, long[] sentLengths, boolean @Nullable [] nulls) {
-        int[] starts = new int[sentLengths.length];
-        int[] lengths = new int[sentLengths.length];
+    private static BytesVector readBytes(BatchInput input, int rowCount, boolean @Nullable [] nulls) {
+        long[] sentLengths = input.readTemporary(rowCount);
+        int[] starts = input.allocateInts(rowCount);
+        int[] lengths = input.allocateInts(rowCount);
         long totalLength = 0;
-        for (int index = 0; index < lengths.length; index++) {
+        for (int index = 0; index < rowCount; index++) {
             long length = sentLengths[index];
             if (length < 0 || length > ChangeBatchCodec.MAX_BATCH_BYTES) {
                 throw createMalformed("a value has length %d".formatted(length));

@@ -41,13 +41,12 @@ public final class DeletionChain extends HistoryLog {
 
         /** Returns the ascending rows deleted after a pinned timestamp and through one that has not been trimmed. */
         public int[] listDeletedRows(long pinTimestamp, long throughTimestamp) {
-            RoaringBitmap rowIndexes = new RoaringBitmap();
+            RoaringBitmap rowIndexes = collectRows(entries, pinTimestamp, throughTimestamp);
             for (CollapsedSet set : sets) {
                 if (set.pinTimestamp >= pinTimestamp) {
                     rowIndexes.or(set.rowIndexes);
                 }
             }
-            entries.forEachEntry(pinTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.add((int) rowIndex));
             return rowIndexes.toArray();
         }
 
@@ -95,9 +94,7 @@ public final class DeletionChain extends HistoryLog {
             if (afterTimestamp < completeAfterTimestamp) {
                 return null;
             }
-            IntArrayList rowIndexes = new IntArrayList();
-            entries.forEachEntry(afterTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.addInt((int) rowIndex));
-            return rowIndexes.toIntArray();
+            return listRows(entries, afterTimestamp, throughTimestamp);
         }
     }
 
@@ -137,9 +134,7 @@ public final class DeletionChain extends HistoryLog {
         for (int pinIndex = 0; pinIndex < pinTimestamps.length; pinIndex++) {
             long pinTimestamp = pinTimestamps[pinIndex];
             long nextTimestamp = pinIndex + 1 < pinTimestamps.length ? pinTimestamps[pinIndex + 1] : Long.MAX_VALUE;
-            RoaringBitmap added = new RoaringBitmap();
-            expired.forEachEntry(pinTimestamp, nextTimestamp, (_, rowIndex) -> added.add((int) rowIndex));
-            RoaringBitmap merged = added;
+            RoaringBitmap merged = collectRows(expired, pinTimestamp, nextTimestamp);
             for (CollapsedSet set : collapsedSets) {
                 if (set.pinTimestamp >= pinTimestamp && set.pinTimestamp < nextTimestamp) {
                     merged = merged.isEmpty() ? set.rowIndexes : RoaringBitmap.or(merged, set.rowIndexes);
@@ -150,5 +145,18 @@ public final class DeletionChain extends HistoryLog {
             }
         }
         return List.copyOf(sets);
+    }
+
+    private static int[] listRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
+        IntArrayList rowIndexes = new IntArrayList();
+        entries.forEachEntry(afterTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.addInt((int) rowIndex));
+        return rowIndexes.toIntArray();
+    }
+
+    private static RoaringBitmap collectRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
+        int[] rowIndexes = listRows(entries, afterTimestamp, throughTimestamp);
+        // The set appends an ascending value, but searches and shifts an array for any other.
+        Arrays.sort(rowIndexes);
+        return RoaringBitmap.bitmapOf(rowIndexes);
     }
 }

@@ -7,11 +7,11 @@ import java.lang.invoke.VarHandle;
 final class FieldHandles {
     private FieldHandles() {}
 
-    static VarHandle findIntField(MethodHandles.Lookup lookup, String fieldName) {
+    static VarHandle findField(MethodHandles.Lookup lookup, String fieldName, Class<?> type) {
         try {
-            return lookup.findVarHandle(lookup.lookupClass(), fieldName, int.class);
+            return lookup.findVarHandle(lookup.lookupClass(), fieldName, type);
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("no int field named " + fieldName, e);
+            throw new LinkageError("no %s field named %s".formatted(type, fieldName), e);
         }
     }
 }

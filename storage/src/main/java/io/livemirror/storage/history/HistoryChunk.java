@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A contiguous array of (timestamp, value) entries in timestamp order, on the heap or spilled to a mapped file. */
 public final class HistoryChunk {
-    private static final VarHandle ENTRY_COUNT = FieldHandles.findIntField(MethodHandles.lookup(), "entryCount");
+    private static final VarHandle ENTRY_COUNT =
+            FieldHandles.findField(MethodHandles.lookup(), "entryCount", int.class);
 
     private final long firstTimestamp;
     private volatile long @Nullable [] heapEntries;

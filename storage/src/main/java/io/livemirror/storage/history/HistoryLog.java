@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class HistoryLog {
     private static final int MIN_CHUNK_ENTRY_COUNT = 16;
-    private static final VarHandle READER_COUNT = FieldHandles.findIntField(MethodHandles.lookup(), "readerCount");
+    private static final VarHandle READER_COUNT =
+            FieldHandles.findField(MethodHandles.lookup(), "readerCount", int.class);
     private static final HistoryChunk[] NO_CHUNKS = {};
     private static final long[] NO_ENTRIES = {};
 
@@ -38,6 +39,11 @@ public abstract class HistoryLog {
 
     final void removeReader() {
         READER_COUNT.getAndAdd(this, -1);
+    }
+
+    /** Returns a meaningless value that depends on the cache lines of this object that {@link #touchTail} reads. */
+    public final long touchFields() {
+        return lastTimestamp + (tail == null ? 0 : tailEntryCount);
     }
 
     /** Returns a value that depends on the cache lines that the next append writes, so that a batch can load them early. */

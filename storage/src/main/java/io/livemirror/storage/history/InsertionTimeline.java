@@ -1,6 +1,8 @@
 package io.livemirror.storage.history;
 
 import io.livemirror.storage.memory.PairArray;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /**
  * Maps a timestamp to the row ids that a table had assigned by then. Rows are inserted in timestamp order, so those are
@@ -8,6 +10,8 @@ import io.livemirror.storage.memory.PairArray;
  */
 public final class InsertionTimeline extends HistoryLog {
     private static final int MAX_TRIMMED_CHUNK_COUNT = 256;
+    private static final VarHandle NEXT_ROW_ID =
+            FieldHandles.findField(MethodHandles.lookup(), "nextRowId", long.class);
 
     private volatile long nextRowId;
 
@@ -23,7 +27,8 @@ public final class InsertionTimeline extends HistoryLog {
     }
 
     public void setNextRowId(long rowId) {
-        nextRowId = rowId;
+        // A volatile store would wait for the cache misses of all the appended rows.
+        NEXT_ROW_ID.setRelease(this, rowId);
     }
 
     /** Returns the first row id that was inserted after {@code timestamp}, which is readable. Thread-safe. */

@@ -1,6 +1,7 @@
 package io.livemirror.storage.index;
 
 import io.livemirror.core.encoding.Layouts;
+import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.memory.Mapping;
 import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.object.Envelope;
@@ -78,6 +79,11 @@ public final class IndexRun implements AutoCloseable {
 
     RunPartition[] getPartitions() {
         return partitions;
+    }
+
+    /** Returns a meaningless value that depends on the lines that a search for partitions reads. */
+    long touchSummaries() {
+        return CacheLines.touchArray(summaries) + partitions.length;
     }
 
     /** Stores those of the first {@code count} of {@code indexes} whose codes are in bounds, and returns how many. */

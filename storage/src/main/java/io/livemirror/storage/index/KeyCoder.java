@@ -66,6 +66,16 @@ public final class KeyCoder {
         return isSingleLong || code >>> PACKED_BITS != HASHED_TAG;
     }
 
+    /** Returns whether the first {@code count} of {@code codes} are exact. */
+    public boolean areAllExact(long[] codes, int count) {
+        for (int index = 0; !isSingleLong && index < count; index++) {
+            if (!isExact(codes[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the key columns of {@code rowColumns}, in key order. */
     public ColumnVector[] selectKeyColumns(ColumnVector[] rowColumns) {
         ColumnVector[] keyColumns = new ColumnVector[columnIndexes.length];
@@ -91,9 +101,27 @@ public final class KeyCoder {
             System.arraycopy(((LongVector) keys[0]).values(), offset, codes, codeOffset, count);
             return;
         }
+        if (layouts.length > 0 && tryPackFirstLayout(keys, offset, count, codes, codeOffset)) {
+            return;
+        }
         for (int index = 0; index < count; index++) {
             codes[codeOffset + index] = computeCode(keys, offset + index);
         }
+    }
+
+    /** Packs a column at a time, and returns whether every key fits the first layout, whose tag is 0. */
+    private boolean tryPackFirstLayout(ColumnVector[] keys, int offset, int count, long[] codes, int codeOffset) {
+        Arrays.fill(codes, codeOffset, codeOffset + count, 0);
+        long overflow = 0;
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            long[] values = ((LongVector) keys[keyIndex]).values();
+            int bitCount = layouts[0][keyIndex];
+            for (int index = 0; index < count; index++) {
+                overflow |= values[offset + index] >>> bitCount;
+                codes[codeOffset + index] = codes[codeOffset + index] << bitCount | values[offset + index];
+            }
+        }
+        return overflow == 0;
     }
 
     private long computeCode(ColumnVector[] keys, int rowIndex) {

@@ -1,7 +1,7 @@
 package io.livemirror.storage.index;
 
+import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.memory.MemoryAccount;
-import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.memory.PairArray;
 import java.util.Arrays;
 
@@ -9,35 +9,30 @@ import java.util.Arrays;
  * An off-heap multimap from key codes to the ids of live rows, for one thread. It has every live row that no index run
  * covers. Entries of covered rows stay as a cache until their space is needed.
  *
- * <p>It uses extendible hashing over pages with linear probing, so it grows and shrinks by rebuilding one page at a time,
- * in tens of microseconds. A slot is a code and a row id plus one, or zeros.
+ * <p>It uses extendible hashing over pages of {@link KeyBuckets}, so it grows and shrinks by rebuilding one page at a
+ * time, in tens of microseconds.
  */
 public final class RecentKeyTable implements AutoCloseable {
     public static final long NO_ROW = -1;
 
-    private static final int SLOT_BYTES = 2 * Long.BYTES;
-    private static final int MIN_SLOT_COUNT = 16;
-    private static final int MAX_SLOT_COUNT = MemoryAccount.PAGE_BYTES / SLOT_BYTES;
-    /** Most probe sequences end within this many slots, which can be in the next cache line. */
-    private static final int PREFETCH_SLOT_DISTANCE = 3;
-
-    private static final int REBUILD_LOAD_PERCENT = 76;
-    private static final int GROW_LOAD_PERCENT = 60;
-    private static final int MERGE_LOAD_PERCENT = 50;
+    private static final int MAX_BUCKET_COUNT = MemoryAccount.PAGE_BYTES / KeyBuckets.BUCKET_BYTES;
+    private static final int REBUILD_LOAD_PERCENT = 81;
+    private static final int GROW_LOAD_PERCENT = 64;
+    private static final int MERGE_LOAD_PERCENT = 53;
     private static final ThreadLocal<PairArray> REBUILD_BUFFERS =
-            ThreadLocal.withInitial(() -> new PairArray(MAX_SLOT_COUNT));
+            ThreadLocal.withInitial(() -> new PairArray(MAX_BUCKET_COUNT * KeyBuckets.ENTRY_COUNT));
 
     private final MemoryAccount account;
     /** The address of the page for each value of the top {@code depth} bits of a hash. */
     private long[] addresses = {};
-    /** At the first directory index of each page: its entry count. */
+    /** At the first directory index of each page: its entries, plus those removed from buckets that have overflowed. */
     private int[] entryCounts = {};
     /** At each directory index: the base-2 logarithm of the number of indexes that share its page. */
     private byte[] spanShifts = {};
 
     private int depth;
     /** Below the maximum only while there is one page. */
-    private int slotCount;
+    private int bucketCount;
 
     private int pageCount;
     private long coveredEndRowId;
@@ -48,7 +43,7 @@ public final class RecentKeyTable implements AutoCloseable {
     }
 
     public long getByteSize() {
-        return (long) pageCount * slotCount * SLOT_BYTES;
+        return pageCount * getPageBytes();
     }
 
     /** States that index runs cover the rows below {@code rowId}, whose entries may be dropped. */
@@ -57,19 +52,43 @@ public final class RecentKeyTable implements AutoCloseable {
         shrinkCursor = 0;
     }
 
-    /** Reads the first slots of each code, into {@code scratch} of twice {@code count}. The loads are independent, so their cache misses overlap. */
-    public void prefetchSlots(long[] codes, int count, long[] scratch) {
+    /** Returns a meaningless value that depends on the directory, so that a caller can load it early. */
+    public long touchDirectory() {
+        return CacheLines.touchArray(addresses) + entryCounts.length + spanShifts.length;
+    }
+
+    /**
+     * Stores {@code findRowId(code, 0)} for each of the first {@code count} of {@code codes} in {@code rowIds}. The
+     * headers, and then the entries, are loaded in loops without branches, in which the cache misses overlap.
+     *
+     * @param scratch has at least {@code 3 * count} elements
+     */
+    public void findRowIds(long[] codes, int count, long[] rowIds, long[] scratch) {
         if (pageCount == 0) {
+            Arrays.fill(rowIds, 0, count, NO_ROW);
             return;
         }
         for (int index = 0; index < count; index++) {
             long hash = CodeHashes.computeHash(codes[index]);
-            long page = addresses[getDirectoryIndex(hash)];
-            scratch[2 * index] = page + getHomeOffset(hash);
-            scratch[2 * index + 1] = page + getHomeOffset(hash + PREFETCH_SLOT_DISTANCE);
+            scratch[index] = getHomeBucket(hash);
+            scratch[2 * count + index] = hash;
         }
-        for (int index = 0; index < 2 * count; index++) {
-            scratch[index] = NativeMemory.getLong(scratch[index]);
+        CacheLines.loadAddresses(scratch, count, rowIds);
+        for (int index = 0; index < count; index++) {
+            long bucket = scratch[index];
+            long hash = scratch[2 * count + index];
+            long slots = KeyBuckets.matchSlots(bucket, hash);
+            // Without a match, the entry that an insertion will write is loaded instead.
+            long missMask = (slots - 1) >> 63;
+            scratch[index] = KeyBuckets.getEntryAddress(bucket, slots | (KeyBuckets.findFreeSlots(bucket) & missMask));
+            scratch[count + index] = missMask;
+            scratch[2 * count + index] = KeyBuckets.testOverflow(bucket, hash) & missMask;
+        }
+        CacheLines.loadAddresses(scratch, count, rowIds);
+        for (int index = 0; index < count; index++) {
+            long missMask = scratch[count + index];
+            boolean isDecided = (((rowIds[index] ^ codes[index]) & ~missMask) | scratch[2 * count + index]) == 0;
+            rowIds[index] = isDecided ? KeyBuckets.readRowId(scratch[index]) | missMask : findRowId(codes[index], 0);
         }
     }
 
@@ -79,12 +98,16 @@ public final class RecentKeyTable implements AutoCloseable {
             return NO_ROW;
         }
         long hash = CodeHashes.computeHash(code);
-        long page = addresses[getDirectoryIndex(hash)];
         int remainingCount = skipCount;
-        for (int offset = getHomeOffset(hash); ; offset = getNextOffset(offset)) {
-            long rowId = readRowId(page + offset);
-            if (rowId == NO_ROW || (NativeMemory.getLong(page + offset) == code && remainingCount-- == 0)) {
-                return rowId;
+        for (long bucket = getHomeBucket(hash); ; bucket = getNextBucket(bucket, hash)) {
+            for (long slots = KeyBuckets.matchSlots(bucket, hash); slots != 0; slots &= slots - 1) {
+                long entry = KeyBuckets.getEntryAddress(bucket, slots);
+                if (KeyBuckets.readCode(entry) == code && remainingCount-- == 0) {
+                    return KeyBuckets.readRowId(entry);
+                }
+            }
+            if (KeyBuckets.testOverflow(bucket, hash) == 0) {
+                return NO_ROW;
             }
         }
     }
@@ -95,44 +118,55 @@ public final class RecentKeyTable implements AutoCloseable {
             createFirstPage();
         }
         long hash = CodeHashes.computeHash(code);
-        int directoryIndex = getDirectoryIndex(hash);
-        long page = addresses[directoryIndex];
-        long slot = page + findSlotOffset(page, hash, replacedRowId);
-        boolean isNew = readRowId(slot) == NO_ROW;
-        writeSlot(slot, code, rowId);
-        if (isNew) {
-            int pageIndex = getPageIndex(directoryIndex);
-            if (++entryCounts[pageIndex] * 100 > slotCount * REBUILD_LOAD_PERCENT) {
+        if (replacedRowId == NO_ROW || !replaceEntry(hash, replacedRowId, rowId)) {
+            int pageIndex = insertEntry(hash, code, rowId);
+            if (exceedsLoad(entryCounts[pageIndex], REBUILD_LOAD_PERCENT)) {
                 rebuildPage(pageIndex);
             }
         }
     }
 
-    /** Removes the entry of {@code rowId}, if there is one, and moves later entries back so that no tombstone is left. */
+    /** Removes the entry of {@code rowId}, if there is one. */
     public void removeEntry(long code, long rowId) {
-        if (pageCount == 0) {
-            return;
+        if (pageCount > 0) {
+            replaceEntry(CodeHashes.computeHash(code), rowId, NO_ROW);
         }
-        long hash = CodeHashes.computeHash(code);
-        int directoryIndex = getDirectoryIndex(hash);
-        long page = addresses[directoryIndex];
-        int freeOffset = findSlotOffset(page, hash, rowId);
-        if (readRowId(page + freeOffset) == NO_ROW) {
-            return;
-        }
-        int offsetMask = slotCount * SLOT_BYTES - 1;
-        for (int offset = getNextOffset(freeOffset);
-                readRowId(page + offset) != NO_ROW;
-                offset = getNextOffset(offset)) {
-            long movedCode = NativeMemory.getLong(page + offset);
-            int homeOffset = getHomeOffset(CodeHashes.computeHash(movedCode));
-            if (((offset - homeOffset) & offsetMask) >= ((offset - freeOffset) & offsetMask)) {
-                writeSlot(page + freeOffset, movedCode, readRowId(page + offset));
-                freeOffset = offset;
+    }
+
+    /** Gives the entry of {@code rowId} another row id, or removes it for {@link #NO_ROW}. Returns whether it exists. */
+    private boolean replaceEntry(long hash, long rowId, long newRowId) {
+        for (long bucket = getHomeBucket(hash); ; bucket = getNextBucket(bucket, hash)) {
+            for (long slots = KeyBuckets.matchSlots(bucket, hash); slots != 0; slots &= slots - 1) {
+                long entry = KeyBuckets.getEntryAddress(bucket, slots);
+                if (KeyBuckets.readRowId(entry) == rowId) {
+                    KeyBuckets.writeRowId(entry, newRowId);
+                    if (newRowId == NO_ROW) {
+                        KeyBuckets.freeSlot(bucket, slots);
+                        // Only a rebuild clears overflow bits, so it must come before all buckets have them.
+                        entryCounts[getPageIndex(getDirectoryIndex(hash))] -= KeyBuckets.hasAnyOverflow(bucket) ? 0 : 1;
+                    }
+                    return true;
+                }
+            }
+            if (KeyBuckets.testOverflow(bucket, hash) == 0) {
+                return false;
             }
         }
-        writeSlot(page + freeOffset, 0, NO_ROW);
-        entryCounts[getPageIndex(directoryIndex)]--;
+    }
+
+    /** Returns the index of the entry's page. */
+    private int insertEntry(long hash, long code, long rowId) {
+        long bucket = getHomeBucket(hash);
+        long freeSlots = KeyBuckets.findFreeSlots(bucket);
+        while (freeSlots == 0) {
+            KeyBuckets.markOverflow(bucket, hash);
+            bucket = getNextBucket(bucket, hash);
+            freeSlots = KeyBuckets.findFreeSlots(bucket);
+        }
+        KeyBuckets.fillSlot(bucket, freeSlots, hash, code, rowId);
+        int pageIndex = getPageIndex(getDirectoryIndex(hash));
+        entryCounts[pageIndex]++;
+        return pageIndex;
     }
 
     /**
@@ -156,7 +190,7 @@ public final class RecentKeyTable implements AutoCloseable {
         entries.clear();
         collectUncoveredEntries(pageIndex, entries);
         collectUncoveredEntries(siblingIndex, entries);
-        if (entries.getSize() * 100 > slotCount * MERGE_LOAD_PERCENT) {
+        if (exceedsLoad(entries.getSize(), MERGE_LOAD_PERCENT)) {
             return false;
         }
         freePage(pageIndex);
@@ -171,7 +205,7 @@ public final class RecentKeyTable implements AutoCloseable {
         entryCounts = new int[1];
         spanShifts = new byte[1];
         depth = 0;
-        slotCount = MIN_SLOT_COUNT;
+        bucketCount = 1;
         allocatePage(0, 0);
     }
 
@@ -182,10 +216,10 @@ public final class RecentKeyTable implements AutoCloseable {
         collectUncoveredEntries(fullPageIndex, entries);
         freePage(fullPageIndex);
         int pageIndex = fullPageIndex;
-        if (entries.getSize() * 100 <= slotCount * GROW_LOAD_PERCENT) {
+        if (!exceedsLoad(entries.getSize(), GROW_LOAD_PERCENT)) {
             allocatePage(pageIndex, spanShifts[pageIndex]);
-        } else if (slotCount < MAX_SLOT_COUNT) {
-            slotCount *= 2;
+        } else if (bucketCount < MAX_BUCKET_COUNT) {
+            bucketCount *= 2;
             allocatePage(0, 0);
         } else {
             if (spanShifts[pageIndex] == 0) {
@@ -215,29 +249,28 @@ public final class RecentKeyTable implements AutoCloseable {
     }
 
     private void collectUncoveredEntries(int pageIndex, PairArray target) {
-        long page = addresses[pageIndex];
-        for (int offset = 0; offset < slotCount * SLOT_BYTES; offset += SLOT_BYTES) {
-            long rowId = readRowId(page + offset);
-            if (rowId >= coveredEndRowId) {
-                target.addPair(NativeMemory.getLong(page + offset), rowId);
+        long pageEnd = addresses[pageIndex] + getPageBytes();
+        for (long bucket = addresses[pageIndex]; bucket < pageEnd; bucket += KeyBuckets.BUCKET_BYTES) {
+            for (long slots = KeyBuckets.findUsedSlots(bucket); slots != 0; slots &= slots - 1) {
+                long entry = KeyBuckets.getEntryAddress(bucket, slots);
+                long rowId = KeyBuckets.readRowId(entry);
+                target.addPairUnless(KeyBuckets.readCode(entry), rowId, (rowId - coveredEndRowId) >> 63);
             }
         }
     }
 
     private void insertEntries(PairArray entries) {
         for (int index = 0; index < entries.getSize(); index++) {
-            long hash = CodeHashes.computeHash(entries.getKey(index));
-            int directoryIndex = getDirectoryIndex(hash);
-            long page = addresses[directoryIndex];
-            writeSlot(page + findSlotOffset(page, hash, NO_ROW), entries.getKey(index), entries.getValue(index));
-            entryCounts[getPageIndex(directoryIndex)]++;
+            long code = entries.getKey(index);
+            insertEntry(CodeHashes.computeHash(code), code, entries.getValue(index));
         }
     }
 
     private void allocatePage(int pageIndex, int spanShift) {
-        long byteCount = (long) slotCount * SLOT_BYTES;
-        long page = account.allocateBytes(byteCount);
-        NativeMemory.getSegment(page, byteCount).fill((byte) 0);
+        long page = account.allocateBytes(getPageBytes());
+        for (long offset = 0; offset < getPageBytes(); offset += KeyBuckets.BUCKET_BYTES) {
+            KeyBuckets.clearBucket(page + offset);
+        }
         Arrays.fill(addresses, pageIndex, pageIndex + (1 << spanShift), page);
         Arrays.fill(spanShifts, pageIndex, pageIndex + (1 << spanShift), (byte) spanShift);
         entryCounts[pageIndex] = 0;
@@ -245,18 +278,16 @@ public final class RecentKeyTable implements AutoCloseable {
     }
 
     private void freePage(int pageIndex) {
-        account.freeBytes(addresses[pageIndex], (long) slotCount * SLOT_BYTES);
+        account.freeBytes(addresses[pageIndex], getPageBytes());
         pageCount--;
     }
 
-    /** Returns the offset of the slot of {@code rowId}, or of the first empty slot in the probe sequence. */
-    private int findSlotOffset(long page, long hash, long rowId) {
-        for (int offset = getHomeOffset(hash); ; offset = getNextOffset(offset)) {
-            long slotRowId = readRowId(page + offset);
-            if (slotRowId == rowId || slotRowId == NO_ROW) {
-                return offset;
-            }
-        }
+    private boolean exceedsLoad(int entryCount, int loadPercent) {
+        return entryCount * 100 > bucketCount * KeyBuckets.ENTRY_COUNT * loadPercent;
+    }
+
+    private long getPageBytes() {
+        return (long) bucketCount * KeyBuckets.BUCKET_BYTES;
     }
 
     private int getDirectoryIndex(long hash) {
@@ -267,21 +298,13 @@ public final class RecentKeyTable implements AutoCloseable {
         return directoryIndex & -(1 << spanShifts[directoryIndex]);
     }
 
-    private int getHomeOffset(long hash) {
-        return ((int) hash & (slotCount - 1)) * SLOT_BYTES;
+    private long getHomeBucket(long hash) {
+        return addresses[getDirectoryIndex(hash)] + (hash & (bucketCount - 1)) * KeyBuckets.BUCKET_BYTES;
     }
 
-    private int getNextOffset(int offset) {
-        return (offset + SLOT_BYTES) & (slotCount * SLOT_BYTES - 1);
-    }
-
-    private static long readRowId(long slot) {
-        return NativeMemory.getLong(slot + Long.BYTES) - 1;
-    }
-
-    private static void writeSlot(long slot, long code, long rowId) {
-        NativeMemory.putLong(slot, code);
-        NativeMemory.putLong(slot + Long.BYTES, rowId + 1);
+    private long getNextBucket(long bucket, long hash) {
+        long page = addresses[getDirectoryIndex(hash)];
+        return page + ((bucket - page + KeyBuckets.BUCKET_BYTES) & (getPageBytes() - 1));
     }
 
     /** Removes all entries and frees their memory. The table stays usable. */

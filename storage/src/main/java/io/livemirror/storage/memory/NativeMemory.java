@@ -1,6 +1,5 @@
 package io.livemirror.storage.memory;
 
-import io.livemirror.core.encoding.Layouts;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -50,17 +49,25 @@ public final class NativeMemory {
         return ADDRESS_SPACE.asSlice(address, byteCount);
     }
 
-    /** Reads a little-endian value at any alignment. */
+    /** Reads a value at any alignment. Every supported processor is little-endian, as the stored formats are. */
     public static long getLong(long address) {
-        return ADDRESS_SPACE.get(Layouts.LONG, address);
+        return UnsafeApi.getLong(address);
     }
 
     public static int getInt(long address) {
-        return ADDRESS_SPACE.get(Layouts.INT, address);
+        return UnsafeApi.getInt(address);
+    }
+
+    public static byte getByte(long address) {
+        return UnsafeApi.getByte(address);
     }
 
     public static void putLong(long address, long value) {
-        ADDRESS_SPACE.set(Layouts.LONG, address, value);
+        UnsafeApi.putLong(address, value);
+    }
+
+    public static void putByte(long address, byte value) {
+        UnsafeApi.putByte(address, value);
     }
 
     /** Applies {@code advice} to the pages that contain the range. The kernel may refuse it, which is harmless. */

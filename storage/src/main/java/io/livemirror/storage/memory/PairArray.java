@@ -26,12 +26,17 @@ public final class PairArray {
     }
 
     public void addPair(long key, long value) {
+        addPairUnless(key, value, 0);
+    }
+
+    /** Adds a pair if {@code skipMask} is 0 and not if it is -1, without a branch to mispredict. */
+    public void addPairUnless(long key, long value, long skipMask) {
         if (2 * size == pairs.length) {
             pairs = Arrays.copyOf(pairs, 2 * pairs.length);
         }
         pairs[2 * size] = key;
         pairs[2 * size + 1] = value;
-        size++;
+        size += 1 + (int) skipMask;
     }
 
     public void clear() {

@@ -136,6 +136,11 @@ public final class RowGroup {
         return Bitmaps.isSet(liveBits, rowIndex);
     }
 
+    /** Returns a meaningless value that depends on the cache lines of this object that a deletion uses. */
+    public long touchFields() {
+        return deletedCount + (object == null ? id : firstRowId);
+    }
+
     /** Returns the bitmap word of a row. */
     public long getLiveWord(int rowIndex) {
         return liveBits[rowIndex >>> 6];

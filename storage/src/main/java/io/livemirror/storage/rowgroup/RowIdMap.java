@@ -2,6 +2,7 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.storage.memory.NativeMemory;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -11,6 +12,9 @@ import java.lang.foreign.MemorySegment;
 public final class RowIdMap {
     private static final int IDS_PER_WORD_SHIFT = 5;
     private static final int HEADER_LONG_COUNT = 3;
+    /** Gives {@link #getWordAddress} something to return for a write buffer. */
+    private static final MemorySegment NO_WORDS =
+            Arena.global().allocate(Long.BYTES).asSlice(0, 0);
 
     private final Layout layout;
     private final long firstRowId;
@@ -35,7 +39,7 @@ public final class RowIdMap {
     }
 
     static RowIdMap createConsecutive(long firstRowId, int rowCount) {
-        return new RowIdMap(Layout.CONSECUTIVE, firstRowId, rowCount, MemorySegment.NULL);
+        return new RowIdMap(Layout.CONSECUTIVE, firstRowId, rowCount, NO_WORDS);
     }
 
     /** Opens the result of {@link #encodeRowIds} in native memory. */
@@ -108,12 +112,10 @@ public final class RowIdMap {
         return computeRank(word, offset) | absentMask;
     }
 
-    /** Starts reading from disk the page that {@link #findRowIndex} needs for {@code rowId}. */
-    public void requestPage(long rowId) {
-        long wordIndex = (rowId - firstRowId) >>> IDS_PER_WORD_SHIFT;
-        if (layout == Layout.RANKED_BITMAP && wordIndex < wordCount) {
-            NativeMemory.adviseRange(wordsAddress + wordIndex * Long.BYTES, Long.BYTES, NativeMemory.Advice.WILL_NEED);
-        }
+    /** Returns a readable address: that of the word that {@link #findRowIndex} needs for {@code rowId}, if it needs one. */
+    public long getWordAddress(long rowId) {
+        int wordIndex = (int) ((rowId - firstRowId) >>> IDS_PER_WORD_SHIFT);
+        return wordsAddress + (long) Math.max(0, Math.min(wordIndex, wordCount - 1)) * Long.BYTES;
     }
 
     /** Returns the number of rows whose id is below {@code rowId}. */

@@ -49,7 +49,7 @@ public final class WriteBuffer extends RowData {
 
     /** Appends {@code count} rows, taking those of each column from its vector at its offset. */
     public void appendRows(ColumnVector[] vectors, int[] offsets, int count) {
-        prefetchedBits = AppendableColumn.prefetchTails(columns);
+        prefetchedBits = AppendableColumn.prefetchTails(columns, count);
         long totalBytes = 0;
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             columns[columnIndex].append(vectors[columnIndex], offsets[columnIndex], count);

@@ -1,5 +1,6 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.rowgroup.RowGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,11 @@ public final class RowGroupList {
         }
         int index = findFloorIndex(rowId);
         return rowId >= firstRowIds[index] && rowId < endRowIds[index] ? groups[index] : null;
+    }
+
+    /** Returns a meaningless value that depends on the lines that {@link #findGroup} reads. */
+    public long touchBounds() {
+        return CacheLines.touchArray(firstRowIds) + CacheLines.touchArray(endRowIds) + groups.length;
     }
 
     /** Returns the row groups whose ranges intersect the given one. */

@@ -107,8 +107,8 @@ final class ChangeReplayer {
             int endIndex = startIndex;
             while (endIndex < limitIndex && operations[endIndex] <= Operation.DELETE && rowCount < capacity) {
                 byte operation = operations[endIndex++];
-                rowCount += Operation.hasRow(operation) ? 1 : 0;
-                keyCount += Operation.hasKey(operation) ? 1 : 0;
+                rowCount += Operation.countRows(operation);
+                keyCount += Operation.countKeys(operation);
                 if (activeGroup == null && rowCount > 0) {
                     activeGroup = table.getActiveGroup();
                     capacity = activeGroup.getEndRowId() - sliceFirstRowId;

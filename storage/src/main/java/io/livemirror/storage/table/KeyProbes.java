@@ -18,6 +18,7 @@ final class KeyProbes {
     private int rowCount;
     private int oldKeyStart;
     private int oldKeyCount;
+    private boolean hasHashedCodes;
 
     KeyProbes(KeyCoder coder, TableChanges changes, long[] codes) {
         this.coder = coder;
@@ -37,6 +38,7 @@ final class KeyProbes {
         oldKeyCount = sliceKeyCount;
         coder.computeCodes(rowKeys, rowStart, rowCount, codes, 0);
         coder.computeCodes(oldKeys, oldKeyStart, oldKeyCount, codes, rowCount);
+        hasHashedCodes = !coder.areAllExact(codes, getProbeCount());
     }
 
     long[] getCodes() {
@@ -56,7 +58,12 @@ final class KeyProbes {
     }
 
     boolean isExact(int probeIndex) {
-        return coder.isExact(codes[probeIndex]);
+        return !hasHashedCodes || coder.isExact(codes[probeIndex]);
+    }
+
+    /** Returns whether a probe of the slice is not exact. */
+    boolean hasHashedCodes() {
+        return hasHashedCodes;
     }
 
     boolean matchesStoredRow(int probeIndex, RowData data, int rowIndex) {

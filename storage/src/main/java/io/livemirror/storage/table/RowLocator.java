@@ -2,6 +2,7 @@ package io.livemirror.storage.table;
 
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.index.RunProber;
+import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
@@ -18,20 +19,27 @@ final class RowLocator {
     /** (Probe index, row id) pairs that have the probe's code. */
     private final PairArray candidates;
 
-    /** Receives the results of loads that only fill the cache. */
     private final long[] scratch;
+    /** For each probe, the first row id that the hash table has for its code. */
+    private final long[] recentRowIds;
 
     private final int[] missedProbeIndexes;
     private final @Nullable RowGroup[] groups;
     private final int[] rowIndexes;
     private final long[] rowIds;
-    private @Nullable RowGroup[] candidateGroups = new RowGroup[0];
+    private RowGroup[] candidateGroups = new RowGroup[0];
     private int[] candidateRowIndexes = {};
+    private int[] candidateProbeIndexes = {};
+    private long[] candidateRowIds = {};
     private long[] candidateWords = {};
+
+    @SuppressWarnings("UnusedVariable") // See CacheLines.
+    private long touchedBits;
 
     RowLocator(int maxProbeCount) {
         candidates = new PairArray(maxProbeCount);
-        scratch = new long[2 * maxProbeCount];
+        scratch = new long[3 * maxProbeCount];
+        recentRowIds = new long[maxProbeCount];
         missedProbeIndexes = new int[maxProbeCount];
         groups = new RowGroup[maxProbeCount];
         rowIndexes = new int[maxProbeCount];
@@ -60,87 +68,118 @@ final class RowLocator {
 
     void locateRows(TableStore table, KeyProbes probes) {
         TableVersion version = table.getVersion();
-        long floorRowId = version.epochs().getLast().floorRowId();
         int probeCount = probes.getProbeCount();
         Arrays.fill(groups, 0, probeCount, null);
-        collectRecentCandidates(table.getRecentKeys(), probes);
-        resolveCandidates(version.groups(), floorRowId, probes);
-        if (version.runs().length > 0) {
-            locateOlderRows(version, floorRowId, probes);
-        }
-        for (int probeIndex = 0; probeIndex < probeCount; probeIndex++) {
-            RowGroup group = groups[probeIndex];
-            scratch[probeIndex] = group == null ? 0 : group.getChain().touchTail();
+        int missedCount = collectRecentCandidates(table.getRecentKeys(), probes);
+        runProber.findEntries(version.runs(), probes.getCodes(), missedProbeIndexes, missedCount, candidates);
+        resolveCandidates(version, probes);
+        if (probes.hasHashedCodes()) {
+            locateCollidingKeys(version, probes);
         }
     }
 
-    private void locateOlderRows(TableVersion version, long floorRowId, KeyProbes probes) {
+    /** Returns the number of probes whose code the hash table lacks, and stores them in {@code missedProbeIndexes}. */
+    private int collectRecentCandidates(RecentKeyTable recentKeys, KeyProbes probes) {
+        long[] codes = probes.getCodes();
         int probeCount = probes.getProbeCount();
+        recentKeys.findRowIds(codes, probeCount, recentRowIds, scratch);
+        candidates.clear();
         int missedCount = 0;
         for (int probeIndex = 0; probeIndex < probeCount; probeIndex++) {
+            long missMask = recentRowIds[probeIndex] >> 63;
+            candidates.addPairUnless(probeIndex, recentRowIds[probeIndex], missMask);
             missedProbeIndexes[missedCount] = probeIndex;
-            missedCount += groups[probeIndex] == null ? 1 : 0;
+            missedCount -= (int) missMask;
+        }
+        for (int probeIndex = 0; probes.hasHashedCodes() && probeIndex < probeCount; probeIndex++) {
+            long rowId = recentRowIds[probeIndex];
+            for (int skipCount = 1; rowId != RecentKeyTable.NO_ROW; skipCount++) {
+                rowId = recentKeys.findRowId(codes[probeIndex], skipCount);
+                candidates.addPairUnless(probeIndex, rowId, rowId >> 63);
+            }
+        }
+        return missedCount;
+    }
+
+    /** Searches the runs for the keys whose matches in the hash table all belonged to other keys. */
+    private void locateCollidingKeys(TableVersion version, KeyProbes probes) {
+        int missedCount = 0;
+        for (int probeIndex = 0; probeIndex < probes.getProbeCount(); probeIndex++) {
+            if (groups[probeIndex] == null && recentRowIds[probeIndex] != RecentKeyTable.NO_ROW) {
+                missedProbeIndexes[missedCount++] = probeIndex;
+            }
         }
         candidates.clear();
         runProber.findEntries(version.runs(), probes.getCodes(), missedProbeIndexes, missedCount, candidates);
-        resolveCandidates(version.groups(), floorRowId, probes);
-    }
-
-    private void collectRecentCandidates(RecentKeyTable recentKeys, KeyProbes probes) {
-        long[] codes = probes.getCodes();
-        recentKeys.prefetchSlots(codes, probes.getProbeCount(), scratch);
-        candidates.clear();
-        for (int probeIndex = 0; probeIndex < probes.getProbeCount(); probeIndex++) {
-            for (int skipCount = 0; ; skipCount++) {
-                long rowId = recentKeys.findRowId(codes[probeIndex], skipCount);
-                if (rowId == RecentKeyTable.NO_ROW) {
-                    break;
-                }
-                candidates.addPair(probeIndex, rowId);
-                if (probes.isExact(probeIndex)) {
-                    break;
-                }
-            }
-        }
+        resolveCandidates(version, probes);
     }
 
     /** Keeps the candidates that are live and have the full key. A key has at most one. */
-    private void resolveCandidates(RowGroupList groupList, long floorRowId, KeyProbes probes) {
-        int count = candidates.getSize();
-        if (candidateGroups.length < count) {
-            candidateGroups = new RowGroup[2 * count];
-            candidateRowIndexes = new int[2 * count];
-            candidateWords = new long[2 * count];
-        }
-        for (int index = 0; index < count; index++) {
-            long rowId = candidates.getValue(index);
-            candidateGroups[index] = rowId < floorRowId ? null : groupList.findGroup(rowId);
-        }
-        for (int index = 0; runProber.isReadingAhead() && index < count; index++) {
-            RowGroup group = candidateGroups[index];
-            if (group != null) {
-                group.getRowIds().requestPage(candidates.getValue(index));
-            }
-        }
-        for (int index = 0; index < count; index++) {
-            RowGroup group = candidateGroups[index];
-            candidateRowIndexes[index] =
-                    group == null ? -1 : group.getRowIds().findRowIndex(candidates.getValue(index));
-        }
+    private void resolveCandidates(TableVersion version, KeyProbes probes) {
+        int count =
+                findCandidateGroups(version.groups(), version.epochs().getLast().floorRowId());
+        findCandidateRows(count);
         for (int index = 0; index < count; index++) {
             RowGroup group = candidateGroups[index];
             int rowIndex = candidateRowIndexes[index];
-            candidateWords[index] = group == null || rowIndex < 0 ? 0 : group.getLiveWord(rowIndex);
-        }
-        for (int index = 0; index < count; index++) {
-            RowGroup group = candidateGroups[index];
-            int rowIndex = candidateRowIndexes[index];
-            int probeIndex = (int) candidates.getKey(index);
-            if (group != null
-                    && (candidateWords[index] >>> rowIndex & 1) != 0
+            int probeIndex = candidateProbeIndexes[index];
+            if ((candidateWords[index] >>> rowIndex & ~rowIndex >>> 31) != 0
                     && (probes.isExact(probeIndex) || probes.matchesStoredRow(probeIndex, group.getData(), rowIndex))) {
-                setLocation(probeIndex, group, rowIndex, candidates.getValue(index));
+                setLocation(probeIndex, group, rowIndex, candidateRowIds[index]);
             }
         }
+    }
+
+    /** Returns the number of candidates that are in a row group. */
+    private int findCandidateGroups(RowGroupList groupList, long floorRowId) {
+        if (candidateGroups.length < candidates.getSize()) {
+            int capacity = 2 * candidates.getSize();
+            candidateGroups = new RowGroup[capacity];
+            candidateRowIndexes = new int[capacity];
+            candidateProbeIndexes = new int[capacity];
+            candidateRowIds = new long[capacity];
+            candidateWords = new long[capacity];
+        }
+        int count = 0;
+        for (int index = 0; index < candidates.getSize(); index++) {
+            long rowId = candidates.getValue(index);
+            RowGroup group = groupList.findGroup(rowId);
+            if (group != null && rowId >= floorRowId) {
+                candidateGroups[count] = group;
+                candidateProbeIndexes[count] = (int) candidates.getKey(index);
+                candidateRowIds[count++] = rowId;
+            }
+        }
+        return count;
+    }
+
+    /**
+     * Stores each candidate's row index, or -1, and its word of the bitmap, and loads what its deletion will write. No
+     * loop follows more than one reference that an earlier loop has not loaded.
+     */
+    private void findCandidateRows(int count) {
+        RowGroup[] rowGroups = candidateGroups;
+        long[] words = candidateWords;
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            bits += rowGroups[index].touchFields();
+        }
+        for (int index = 0; index < count; index++) {
+            bits += rowGroups[index].getChain().touchFields();
+        }
+        for (int index = 0; index < count; index++) {
+            words[index] = rowGroups[index].getRowIds().getWordAddress(candidateRowIds[index]);
+        }
+        CacheLines.loadAddresses(words, count, words);
+        for (int index = 0; index < count; index++) {
+            bits += rowGroups[index].getChain().touchTail();
+        }
+        for (int index = 0; index < count; index++) {
+            candidateRowIndexes[index] = rowGroups[index].getRowIds().findRowIndex(candidateRowIds[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            words[index] = rowGroups[index].getLiveWord(Math.max(0, candidateRowIndexes[index]));
+        }
+        touchedBits = bits;
     }
 }

@@ -19,6 +19,9 @@ public final class SourceTables {
     private volatile List<TableStore> tables = List.of();
     private long lastCommitTimestamp = SourceStore.NO_TIMESTAMP;
 
+    @SuppressWarnings("UnusedVariable") // See CacheLines.
+    private long touchedBits;
+
     public SourceTables(SourceContext context) {
         this.context = context;
     }
@@ -72,12 +75,31 @@ public final class SourceTables {
         checkTimestamps(timestamps);
         ChangeReplayer replayer = REPLAYERS.get();
         long batchAnomalyCount = 0;
-        for (TableChanges changes : batch.tables()) {
-            batchAnomalyCount += replayer.applyChanges(getTable(changes.schema()), changes, timestamps);
+        TableStore[] changedTables = loadTables(batch.tables());
+        for (int index = 0; index < changedTables.length; index++) {
+            batchAnomalyCount +=
+                    replayer.applyChanges(changedTables[index], batch.tables().get(index), timestamps);
         }
         if (batchAnomalyCount > 0) {
             anomalyCount.addAndGet(batchAnomalyCount);
         }
+    }
+
+    /** A table's objects have left the cache since its last batch, so those of all tables are loaded together. */
+    private TableStore[] loadTables(List<TableChanges> changes) {
+        TableStore[] changedTables = new TableStore[changes.size()];
+        for (int index = 0; index < changedTables.length; index++) {
+            changedTables[index] = getTable(changes.get(index).schema());
+        }
+        long bits = 0;
+        for (TableStore table : changedTables) {
+            bits += table.touchObjects();
+        }
+        for (TableStore table : changedTables) {
+            bits += table.touchArrays();
+        }
+        touchedBits = bits;
+        return changedTables;
     }
 
     private void checkTimestamps(long[] timestamps) {

@@ -77,6 +77,22 @@ public final class TableStore {
         return isClosed;
     }
 
+    /** Returns a meaningless value that depends on the objects that the replay of any change starts with. */
+    long touchObjects() {
+        TableVersion current = version;
+        RowGroup last = current.groups().getLast();
+        return current.epochs().getLast().floorRowId()
+                + current.runs().length
+                + recentKeys.getByteSize()
+                + timeline.touchTail()
+                + (last == null ? 0 : last.getData().getSchemaVersion());
+    }
+
+    /** Returns a meaningless value that depends on the arrays that the lookup of any key searches. */
+    long touchArrays() {
+        return recentKeys.touchDirectory() + version.groups().touchBounds();
+    }
+
     void markChanged() {
         isChanged = true;
     }

@@ -1,10 +1,12 @@
 package io.livemirror.workload.storage;
 
+import com.sun.management.ThreadMXBean;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.protocol.change.DecodeArrays;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
@@ -17,7 +19,6 @@ import io.livemirror.workload.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ import org.HdrHistogram.Histogram;
  * simulated time at 73,000 changes a second per source. Arguments: sources, preloaded rows, simulated seconds.
  */
 public final class ReplayBenchmark implements Clock {
-    private static final long SOURCE_RATE = 73_000;
+    private static final long SOURCE_RATE = Long.getLong("sourceRate", 73_000);
     /** What a default node has for each of its 32 replicas. */
     private static final long REPLICA_MEMORY_BYTES = 57 << 20;
 
@@ -42,15 +43,18 @@ public final class ReplayBenchmark implements Clock {
     private static final long HORIZON_GRACE_MICROS = 500_000;
     private static final long REPORT_MICROS = 10_000_000;
     private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
     private final Histogram applyNanos = new Histogram(3);
     private final Histogram workNanos = new Histogram(3);
+    private final DecodeArrays decodeArrays = new DecodeArrays();
     private final StorageEngine engine;
     private final List<Source> sources = new ArrayList<>();
     private long elapsedMicros;
     private long backgroundCpuNanos;
+    private long decodeNanos;
+    private long allocatedBytes;
     private long changeCount;
     private long writtenBytes;
 
@@ -79,10 +83,7 @@ public final class ReplayBenchmark implements Clock {
     }
 
     private void run(long durationMicros) {
-        for (long micros = EPOCH_MICROS - SourceGenerator.PRELOAD_MICROS; micros <= EPOCH_MICROS; micros += 3_600_000) {
-            advanceSources(micros);
-        }
-        printReport("preload");
+        runPreload();
         sources.forEach(source -> source.generator.startChanges(EPOCH_MICROS + 1));
         for (long micros = BATCH_MICROS; micros <= durationMicros; micros += BATCH_MICROS) {
             advanceSources(EPOCH_MICROS + micros);
@@ -92,11 +93,20 @@ public final class ReplayBenchmark implements Clock {
         }
     }
 
+    private void runPreload() {
+        for (long micros = EPOCH_MICROS - SourceGenerator.PRELOAD_MICROS; micros <= EPOCH_MICROS; micros += 3_600_000) {
+            advanceSources(micros);
+        }
+        printReport("preload");
+    }
+
     private void advanceSources(long watermark) {
         elapsedMicros += BATCH_MICROS;
         sources.forEach(source -> source.generateBatches(watermark));
         // Other sources run between a source's two replicas, so that neither finds its data in a cache.
+        allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
         IntStream.range(0, 2).forEach(replica -> sources.forEach(source -> source.replayBatches(replica, watermark)));
+        allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
         if (!backgroundTasks.isEmpty()) {
             long startNanos = THREADS.getCurrentThreadCpuTime();
             while (!backgroundTasks.isEmpty()) {
@@ -110,12 +120,14 @@ public final class ReplayBenchmark implements Clock {
         long totalWrittenBytes = sumStatistics(table -> table.flushedBytes() + table.rewrittenBytes());
         long liveRowCount = sumStatistics(TableStatistics::liveRowCount);
         System.out.printf(
-                "%s: ns/change: replay %.0f and maintenance %.0f per replica, background %.0f | step p99.99/max ms:"
+                "%s: ns/change: decode %.0f, replay %.0f and maintenance %.0f per replica (%.0f B allocated), background %.0f | step p99.99/max ms:"
                         + " replay %.1f/%.1f, maintenance %.1f/%.1f | written %.0f B/change | %d M rows, %.0f%% dead, %d groups,"
                         + " files %.1f and runs %.1f B/row | MB: buffers %d, keys %d, history %d%n",
                 label,
+                decodeNanos / 2.0 / changeCount,
                 applyNanos.getMean() * applyNanos.getTotalCount() / 2 / changeCount,
                 workNanos.getMean() * workNanos.getTotalCount() / 2 / changeCount,
+                allocatedBytes / 2.0 / changeCount,
                 (double) backgroundCpuNanos / changeCount,
                 applyNanos.getValueAtPercentile(99.99) / 1e6,
                 applyNanos.getMaxValue() / 1e6,
@@ -133,6 +145,8 @@ public final class ReplayBenchmark implements Clock {
         applyNanos.reset();
         workNanos.reset();
         backgroundCpuNanos = 0;
+        decodeNanos = 0;
+        allocatedBytes = 0;
         changeCount = 0;
         writtenBytes = totalWrittenBytes;
     }
@@ -190,8 +204,11 @@ public final class ReplayBenchmark implements Clock {
         void replayBatches(int replica, long watermark) {
             SourceStore store = stores.get(replica);
             for (byte[] encoded : batches) {
-                ChangeBatch batch = ChangeBatchCodec.decode(ByteBuffer.wrap(encoded), (id, _) -> store.findSchema(id));
+                decodeNanos -= THREADS.getCurrentThreadCpuTime();
+                ChangeBatch batch = ChangeBatchCodec.decode(
+                        ByteBuffer.wrap(encoded), (id, _) -> store.findSchema(id), decodeArrays);
                 long startNanos = THREADS.getCurrentThreadCpuTime();
+                decodeNanos += startNanos;
                 store.applyBatch(batch);
                 applyNanos.recordValue(THREADS.getCurrentThreadCpuTime() - startNanos);
             }

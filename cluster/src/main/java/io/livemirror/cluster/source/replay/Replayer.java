@@ -8,6 +8,7 @@ import io.livemirror.log.loop.SerialExecutor;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.protocol.change.DecodeArrays;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * replay thread and return at once.
  */
 final class Replayer implements StoreListener {
+    private static final ThreadLocal<DecodeArrays> DECODE_ARRAYS = ThreadLocal.withInitial(DecodeArrays::new);
+
     private final int sourceId;
     private final ReplayEnvironment environment;
     private final Listener listener;
@@ -218,7 +221,8 @@ final class Replayer implements StoreListener {
         if (decoded != null && decoded.tables().stream().allMatch(table -> isCurrent(openStore, table.schema()))) {
             return decoded;
         }
-        return ChangeBatchCodec.decode(ByteBuffer.wrap(item.body()), (tableId, _) -> openStore.findSchema(tableId));
+        return ChangeBatchCodec.decode(
+                ByteBuffer.wrap(item.body()), (tableId, _) -> openStore.findSchema(tableId), DECODE_ARRAYS.get());
     }
 
     private static boolean isCurrent(SourceStore openStore, TableSchema schema) {
