@@ -32,6 +32,12 @@ final class WorkloadOptions {
     int sourceCount = 48;
 
     @Option(
+            names = "--extra-parcels",
+            paramLabel = "N",
+            description = "Makes N of --rows parcels; the tables share the rest as usual.")
+    long extraParcelCount;
+
+    @Option(
             names = "--tick",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
@@ -66,7 +72,7 @@ final class WorkloadOptions {
         checkOption(tick.toNanos() >= 100_000, "--tick must be at least 0.1ms");
         long epochMicros =
                 startTime == null ? Timestamps.getCurrentMicros() : getStartMicros() - SHARED_EPOCH_LEAD_MICROS;
-        return new Workload(seed, sourceCount, rowCount, rate, mix, epochMicros);
+        return new Workload(seed, sourceCount, rowCount, rate, mix, epochMicros, extraParcelCount);
     }
 
     List<Integer> listSourceIndexes() {

@@ -23,7 +23,10 @@ public final class SlowScan {
                 Duration.of(endMicros - startMicros, ChronoUnit.MICROS).plus(LoadRun.DRAIN_TIMEOUT);
         double microsPerRow = (endMicros - startMicros)
                 * (double) ExportQuery.MODULUS
-                / Math.max(1, run.getWorkload().rowCount() * Table.PARCEL.getRowShare());
+                / Math.max(
+                        1,
+                        (double) run.getWorkload().getPreloadedRowCount(Table.PARCEL)
+                                * run.getWorkload().sourceCount());
         try (QuerySession session = new QuerySession(
                 run.getEndpoints(), ordinal, new QuerySession.Settings(timeout, Duration.ZERO, false))) {
             Observation observation =

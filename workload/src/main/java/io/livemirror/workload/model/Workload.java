@@ -13,8 +13,10 @@ import java.util.stream.Stream;
  * @param rowCount the number of preloaded rows in the large tables of all sources
  * @param rate the changes per second of all sources
  * @param epochMicros the time at which the preloaded history ends; changes start at or after it
+ * @param extraParcelCount how many of the {@code rowCount} rows are parcels before the tables share the rest
  */
-public record Workload(long seed, int sourceCount, long rowCount, long rate, ChangeMix mix, long epochMicros) {
+public record Workload(
+        long seed, int sourceCount, long rowCount, long rate, ChangeMix mix, long epochMicros, long extraParcelCount) {
     /** With fewer sources, all commit at the same rate. */
     private static final int MIN_SKEWED_SOURCE_COUNT = 8;
 
@@ -28,6 +30,15 @@ public record Workload(long seed, int sourceCount, long rowCount, long rate, Cha
                     "sources=%d must be positive, and rows=%d and rate=%d must not be negative"
                             .formatted(sourceCount, rowCount, rate));
         }
+        if (extraParcelCount < 0 || extraParcelCount > rowCount) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "extra-parcels=%d must be between 0 and rows=%d".formatted(extraParcelCount, rowCount));
+        }
+    }
+
+    public Workload(long seed, int sourceCount, long rowCount, long rate, ChangeMix mix, long epochMicros) {
+        this(seed, sourceCount, rowCount, rate, mix, epochMicros, 0);
     }
 
     public static String formatSourceName(int sourceIndex) {
@@ -57,7 +68,8 @@ public record Workload(long seed, int sourceCount, long rowCount, long rate, Cha
 
     /** Returns the number of rows that each source preloads into a large table. */
     public long getPreloadedRowCount(Table table) {
-        return Math.round(rowCount * table.getRowShare() / sourceCount);
+        double sharedRowCount = (rowCount - extraParcelCount) * table.getRowShare();
+        return Math.round((sharedRowCount + (table == Table.PARCEL ? extraParcelCount : 0)) / sourceCount);
     }
 
     /** Returns the statements that create the tables and sources. */

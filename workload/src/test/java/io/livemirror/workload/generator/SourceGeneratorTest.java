@@ -127,6 +127,13 @@ class SourceGeneratorTest {
     }
 
     @Test
+    void preloadsExtraParcelsBeforeTheTablesShareTheRest() {
+        Workload workload = new Workload(1, 2, 10_000, 100, ChangeMix.DEFAULT, EPOCH, 8_000);
+        assertThat(Table.LARGE_TABLES.stream().map(workload::getPreloadedRowCount))
+                .containsExactly(4_500L, 300L, 200L);
+    }
+
+    @Test
     void skewsSourceRates() {
         Workload workload = new Workload(1, 48, 0, 4_800, ChangeMix.DEFAULT, EPOCH);
         double[] rates =
