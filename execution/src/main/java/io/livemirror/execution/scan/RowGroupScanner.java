@@ -29,7 +29,7 @@ public final class RowGroupScanner {
     /** The blocks whose visibility is copied at once, and between which the scan yields to the scheduler. */
     private static final int CHUNK_BLOCK_COUNT = 64;
     /** From this density, filtering whole blocks with vector instructions is cheaper than sorting and loading single rows. */
-    private static final int MIN_DENSE_ROWS_PER_BLOCK = 8;
+    private static final int MIN_DENSE_ROWS_PER_BLOCK = 16;
 
     private final OperatorContext context;
     private final List<DataType> columnTypes;

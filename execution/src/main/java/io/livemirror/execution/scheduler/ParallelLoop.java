@@ -21,6 +21,7 @@ final class ParallelLoop {
     private final List<SlotRequest> helperRequests = new ArrayList<>(0);
     private int requestedHelperCount;
     private boolean isClosed;
+    private volatile boolean hasPostponedHelpers;
     private volatile @Nullable RuntimeException failure;
 
     ParallelLoop(
@@ -61,10 +62,9 @@ final class ParallelLoop {
 
     private synchronized boolean reserveHelper() {
         int helperLimit = Math.min(scheduler.getSlotCount(), itemCount) - 1;
-        if (isClosed
-                || requestedHelperCount >= helperLimit
-                || nextItemIndex.get() >= itemCount
-                || !task.mayAddHelpers()) {
+        boolean needsHelper = !isClosed && requestedHelperCount < helperLimit && nextItemIndex.get() < itemCount;
+        hasPostponedHelpers = needsHelper && !task.mayAddHelpers();
+        if (!needsHelper || hasPostponedHelpers) {
             return false;
         }
         requestedHelperCount++;
@@ -98,6 +98,9 @@ final class ParallelLoop {
             while (true) {
                 // Yielding before taking an item leaves that item to the threads that still run.
                 task.yieldSlot();
+                if (hasPostponedHelpers) {
+                    requestHelpers();
+                }
                 int itemIndex = nextItemIndex.getAndIncrement();
                 if (itemIndex >= itemCount) {
                     break;

@@ -22,8 +22,9 @@ public final class QueryTask {
     private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final int MAX_SUSPENDED_THREADS = 64;
     private static final long[] LEVEL_END_MILLIS = {5, 50, 1_000, 10_000};
-    private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 50, 200};
-    private static final long[] DEFAULT_DELAY_MILLIS = {2, 60, 100, 200, 400};
+    // The steps exceed a round of all waiting scans, or the order would degenerate to that of arrival under load.
+    private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 1_500, 2_000};
+    private static final long[] DEFAULT_DELAY_MILLIS = {2, 500, 1_500, 2_000, 2_500};
 
     private final QueryScheduler scheduler;
     private final boolean hasFreshnessLimit;
@@ -202,8 +203,10 @@ public final class QueryTask {
         return hasFreshnessLimit && isShort() ? scheduler.foreground : scheduler.background;
     }
 
+    /** A helper adds no throughput while many scans wait for slots, and has its own stack, buffers and hash table. */
     boolean mayAddHelpers() {
-        return !hasOutput || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS;
+        return (hasFreshnessLimit || scheduler.background.getWaitingCount() < 2 * scheduler.getSlotCount())
+                && (!hasOutput || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
     }
 
     void waitIgnoringCancellation(BooleanSupplier condition) {

@@ -29,6 +29,7 @@ final class SlotPool {
     private volatile int freeSlotCount;
 
     private volatile @Nullable SlotRequest firstRequest;
+    private volatile int waitingCount;
     private volatile boolean isClosed;
 
     /** {@code threadFactory} starts a thread for a request that has a slot. */
@@ -41,6 +42,10 @@ final class SlotPool {
 
     int getSlotCount() {
         return slotCount;
+    }
+
+    int getWaitingCount() {
+        return waitingCount;
     }
 
     void setSlotCount(int newSlotCount) {
@@ -66,7 +71,7 @@ final class SlotPool {
 
     synchronized void withdrawRequest(SlotRequest request) {
         if (requests.remove(request)) {
-            firstRequest = requests.peek();
+            publishQueue();
         }
     }
 
@@ -157,7 +162,7 @@ final class SlotPool {
             return true;
         }
         requests.add(request);
-        firstRequest = requests.peek();
+        publishQueue();
         return false;
     }
 
@@ -167,8 +172,13 @@ final class SlotPool {
             return null;
         }
         SlotRequest next = requests.poll();
-        firstRequest = requests.peek();
+        publishQueue();
         return next;
+    }
+
+    private void publishQueue() {
+        firstRequest = requests.peek();
+        waitingCount = requests.size();
     }
 
     private void grantSlot(SlotRequest request) {

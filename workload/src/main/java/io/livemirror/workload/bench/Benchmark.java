@@ -73,7 +73,7 @@ public final class Benchmark {
                 run.getChanges().getFeeds().getFirst().injectDefect(settings.defect(), window.interpolateTime(0.25));
             }
             ScenarioActivity activity = new ScenarioActivity(settings.scenario(), run, window, report);
-            ScanComparison comparison = new ScanComparison(run, report, progress);
+            ScanComparison comparison = new ScanComparison(run, cluster, report, progress);
             FutureTask<Boolean> background = new FutureTask<>(() -> {
                 activity.runActivity();
                 if (settings.scenario() == Scenario.SCAN_COMPARISON) {
@@ -88,6 +88,7 @@ public final class Benchmark {
             History history = run.finishRun(List.of());
             activity.evaluateRun(history.observations(), monitor);
             List<Observation> observations = history.observations().stream()
+                    .filter(query -> !activity.isUncachedScan(query))
                     .filter(query -> activity.getDisruptions().stream()
                             .noneMatch(disruption -> disruption.containsTime(query.scheduledMicros())))
                     .toList();
@@ -96,7 +97,7 @@ public final class Benchmark {
             criteria.evaluateResources(monitor, changeRate, settings.memoryLimitBytes());
             criteria.evaluateRewriteBacklog(monitor);
             if (settings.scenario() == Scenario.SCAN_COMPARISON) {
-                comparison.compareWithDuckDb(cluster);
+                comparison.compareWithDuckDb();
             }
             return history;
         }

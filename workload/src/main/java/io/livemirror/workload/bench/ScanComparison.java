@@ -26,16 +26,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Times one query of each dashboard and analyst template, one at a time and without the aggregate cache: under the
- * change load, on the idle cluster, and in DuckDB on the same live rows and processors.
+ * change load, on the idle cluster, and in DuckDB on the same live rows and processors. The load also takes processors
+ * from the queries, so both are timed again with half of the processors reserved for queries.
  */
 final class ScanComparison {
     private static final int REPETITION_COUNT = 7;
+    private static final long RESERVED_IDLE_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
     private static final List<QueryTemplate> TEMPLATES = Stream.of(QueryRole.DASHBOARD, QueryRole.ANALYST)
             .flatMap(role -> QueryTemplate.listByRole(role).stream())
             .toList();
@@ -43,31 +46,65 @@ final class ScanComparison {
     private final LoadRun run;
     private final Report report;
     private final PrintStream progress;
-    private final Map<QueryTemplate, List<Observation>> loadedObservations = new ConcurrentHashMap<>();
+    private final @Nullable ManagedCluster cluster;
+    private Map<QueryTemplate, Double> loadedMillisByTemplate = Map.of();
+    private Map<QueryTemplate, Double> reservedMillisByTemplate = Map.of();
 
-    ScanComparison(LoadRun run, Report report, PrintStream progress) {
+    ScanComparison(LoadRun run, @Nullable ManagedCluster cluster, Report report, PrintStream progress) {
         this.run = run;
+        this.cluster = cluster;
         this.report = report;
         this.progress = progress;
     }
 
-    /** Uses the last third of the window, in which the tables are close to their final size. */
-    void timeUnderLoad(TimeWindow window) {
-        Timestamps.sleepUntil(window.interpolateTime(2.0 / 3));
-        try (QuerySession session = openSession()) {
-            for (int index = 0; window.containsTime(Timestamps.getCurrentMicros()); index++) {
-                QueryTemplate template = TEMPLATES.get(index % TEMPLATES.size());
-                Observation observation = session.executeQuery(template, 0, Timestamps.getCurrentMicros(), false);
-                run.recordObservation(observation);
-                loadedObservations
-                        .computeIfAbsent(template, _ -> new ArrayList<>())
-                        .add(observation);
-            }
+    /** The first third of the window compiles the queries' code, as it is when they are timed on the idle cluster. */
+    void timeUnderLoad(TimeWindow window) throws IOException, InterruptedException {
+        timeTemplatesUntil(window.interpolateTime(1.0 / 3), run::recordObservation);
+        loadedMillisByTemplate = timeTemplatesUntil(window.interpolateTime(2.0 / 3), run::recordObservation);
+        if (cluster != null && cluster.reserveQueryCpus(true)) {
+            reservedMillisByTemplate = timeTemplatesUntil(window.endMicros(), run::recordObservation);
         }
     }
 
+    /** Runs the templates in turn, and returns their median times. */
+    private Map<QueryTemplate, Double> timeTemplatesUntil(long endMicros, Consumer<Observation> listener) {
+        List<Observation> observations = new ArrayList<>();
+        try (QuerySession session = openSession()) {
+            while (Timestamps.getCurrentMicros() < endMicros) {
+                QueryTemplate template = TEMPLATES.get(observations.size() % TEMPLATES.size());
+                observations.add(session.executeQuery(template, 0, Timestamps.getCurrentMicros(), false));
+                listener.accept(observations.getLast());
+            }
+        }
+        return observations.stream()
+                .collect(Collectors.groupingBy(
+                        Observation::template,
+                        Collectors.collectingAndThen(
+                                Collectors.toList(),
+                                runs -> Distribution.ofLatency(runs).getPercentile(50))));
+    }
+
+    private void compareOnReservedCpus(ManagedCluster pinnedCluster) throws IOException, InterruptedException {
+        Map<QueryTemplate, Double> idleMillisByTemplate =
+                timeTemplatesUntil(Timestamps.getCurrentMicros() + RESERVED_IDLE_MICROS, _ -> {});
+        pinnedCluster.reserveQueryCpus(false);
+        Map<String, List<Long>> millisByTemplate = new LinkedHashMap<>();
+        List<Double> loadFactors = new ArrayList<>();
+        for (QueryTemplate template : TEMPLATES) {
+            double loadedMillis = reservedMillisByTemplate.getOrDefault(template, Double.NaN);
+            double idleMillis = idleMillisByTemplate.getOrDefault(template, Double.NaN);
+            millisByTemplate.put(template.getName(), List.of(Math.round(loadedMillis), Math.round(idleMillis)));
+            loadFactors.add(loadedMillis / idleMillis);
+        }
+        report.putFigure("same_cores_loaded_idle_ms_by_template", millisByTemplate);
+        report.putFigure("same_cores_loaded_over_idle_geometric_mean", computeGeometricMean(loadFactors));
+    }
+
     /** Runs after the changes have ended. */
-    void compareWithDuckDb(@Nullable ManagedCluster cluster) throws IOException, SQLException, InterruptedException {
+    void compareWithDuckDb() throws IOException, SQLException, InterruptedException {
+        if (cluster != null && !reservedMillisByTemplate.isEmpty()) {
+            compareOnReservedCpus(cluster);
+        }
         Map<QueryTemplate, List<Observation>> idleObservations = new EnumMap<>(QueryTemplate.class);
         try (QuerySession session = openSession()) {
             for (QueryTemplate template : TEMPLATES) {
@@ -99,8 +136,7 @@ final class ScanComparison {
         try (Connection connection = duckDb.openConnection()) {
             for (Map.Entry<QueryTemplate, List<Observation>> entry : idleObservations.entrySet()) {
                 String name = entry.getKey().getName();
-                double loadedMillis = Distribution.ofLatency(loadedObservations.getOrDefault(entry.getKey(), List.of()))
-                        .getPercentile(50);
+                double loadedMillis = loadedMillisByTemplate.getOrDefault(entry.getKey(), Double.NaN);
                 double idleMillis = Distribution.ofLatency(entry.getValue()).getPercentile(50);
                 double duckDbMillis = timeInDuckDb(connection, entry.getValue().getLast());
                 progress.printf(

@@ -17,6 +17,8 @@ public enum Scenario {
     OVERLAPPING_SCANS,
     /** Keeps 60 analyst scans running at once. */
     CONCURRENT_SCANS,
+    /** Also runs the stuck-parcel query without the cache, every 5 seconds. */
+    UNCACHED_SCAN,
     /** Deletes, updates and changes keys in files that are being rewritten, and audits whole tables meanwhile. */
     REWRITE_RACE,
     /** Silences one source for half of the measurement. */

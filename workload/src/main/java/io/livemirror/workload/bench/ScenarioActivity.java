@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 /** What a scenario does beside the ordinary load, and the criteria that it adds. */
 final class ScenarioActivity {
     private static final int SCAN_COUNT = 60;
+    private static final long UNCACHED_SCAN_INTERVAL_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
+    private static final double MAX_UNCACHED_SCAN_MILLIS = 1_000;
     private static final int DOWN_SOURCE_INDEX = 1;
     private static final double MAX_GROWTH_FACTOR = 1.2;
     /** The lag limit is suspended for this long after a bulk transaction, plus 2 microseconds per change. */
@@ -55,6 +57,13 @@ final class ScenarioActivity {
         return disruptions;
     }
 
+    /** Returns whether {@code query} has a dashboard's template but was sent by this scenario, without the cache. */
+    boolean isUncachedScan(Observation query) {
+        return scenario == Scenario.UNCACHED_SCAN
+                && query.template() == QueryTemplate.STUCK_PARCELS
+                && query.maxStalenessMicros() == 0;
+    }
+
     /** Runs during the measurement, and returns when its work is complete. */
     void runActivity() throws SQLException, InterruptedException {
         Timestamps.sleepUntil(window.startMicros());
@@ -62,6 +71,7 @@ final class ScenarioActivity {
             case LONG_SCAN -> runSlowScans(1);
             case OVERLAPPING_SCANS -> runSlowScans(SCAN_COUNT);
             case CONCURRENT_SCANS -> runConcurrentScans();
+            case UNCACHED_SCAN -> runUncachedScans();
             case REWRITE_RACE -> auditRepeatedly();
             case SOURCE_DOWN -> silenceSource();
             default -> {}
@@ -113,6 +123,27 @@ final class ScenarioActivity {
         scans.forEach(run::recordObservation);
         report.putFigure(
                 "concurrent_scans_per_second", scans.size() * 1e6 / (window.endMicros() - window.startMicros()));
+    }
+
+    private void runUncachedScans() {
+        List<Observation> scans = new ArrayList<>();
+        try (QuerySession session = new QuerySession(
+                run.getEndpoints(), 0, new QuerySession.Settings(QueryDriver.ANALYST_TIMEOUT, Duration.ZERO, false))) {
+            for (long micros = window.startMicros();
+                    window.containsTime(micros);
+                    micros += UNCACHED_SCAN_INTERVAL_MICROS) {
+                Timestamps.sleepUntil(micros);
+                scans.add(session.executeQuery(QueryTemplate.STUCK_PARCELS, 0, micros, false));
+            }
+        }
+        scans.forEach(run::recordObservation);
+        Distribution latency = Distribution.ofLatency(scans);
+        report.putFigure("uncached_scan_p50_ms", latency.getPercentile(50));
+        report.putFigure("uncached_scan_max_ms", latency.getPercentile(100));
+        report.requireCondition(
+                latency.getPercentile(100) < MAX_UNCACHED_SCAN_MILLIS,
+                "the stuck-parcel query took %.0f ms without the cache",
+                latency.getPercentile(100));
     }
 
     private void auditRepeatedly() throws SQLException {

@@ -1,6 +1,7 @@
 package io.livemirror.workload.driver;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,24 +42,57 @@ public record CpuAffinity(List<Integer> clientCpus, List<Integer> nodeCpus) {
 
     /** Restricts all threads of this process to {@code cpus}. */
     public static void pinProcess(List<Integer> cpus) throws IOException, InterruptedException {
-        List<String> command = List.of(
-                "taskset",
-                "--all-tasks",
-                "--cpu-list",
-                "--pid",
-                formatCpuList(cpus),
-                Long.toString(ProcessHandle.current().pid()));
-        // taskset fails if a thread ends while it lists them.
+        String pid = Long.toString(ProcessHandle.current().pid());
+        if (!runTaskset("--all-tasks", "--cpu-list", "--pid", formatCpuList(cpus), pid)) {
+            throw new IOException("taskset failed for pid=%s and cpus=%s".formatted(pid, formatCpuList(cpus)));
+        }
+    }
+
+    /** Returns whether it succeeded. It fails if a thread ends while it lists them, so it has three attempts. */
+    private static boolean runTaskset(String... arguments) throws IOException, InterruptedException {
+        ProcessBuilder command = new ProcessBuilder(Stream.concat(Stream.of("taskset"), Stream.of(arguments))
+                        .toList())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
         for (int attempt = 0; attempt < 3; attempt++) {
-            if (new ProcessBuilder(command)
-                            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                            .start()
-                            .waitFor()
-                    == 0) {
-                return;
+            if (command.start().waitFor() == 0) {
+                return true;
             }
         }
-        throw new IOException("command failed: " + String.join(" ", command));
+        return false;
+    }
+
+    /**
+     * Gives the query threads of {@code nodes} the upper half of the nodes' processors and all their other threads the
+     * lower half, or with {@code isReserved} false, gives both all of them. New threads inherit these settings.
+     */
+    public void reserveQueryCpus(List<ProcessHandle> nodes, boolean isReserved)
+            throws IOException, InterruptedException {
+        int half = nodeCpus.size() / 2;
+        List<Integer> queryCpus = isReserved ? nodeCpus.subList(half, nodeCpus.size()) : nodeCpus;
+        List<Integer> otherCpus = isReserved ? nodeCpus.subList(0, half) : nodeCpus;
+        for (ProcessHandle node : nodes) {
+            runTaskset("--all-tasks", "--cpu-list", "--pid", formatCpuList(otherCpus), Long.toString(node.pid()));
+            try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + node.pid() + "/task"))) {
+                for (Path thread : threads) {
+                    if (isQueryThread(thread)) {
+                        runTaskset(
+                                "--cpu-list",
+                                "--pid",
+                                formatCpuList(queryCpus),
+                                thread.getFileName().toString());
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isQueryThread(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).startsWith("query-");
+        } catch (IOException _) {
+            // The thread has ended.
+            return false;
+        }
     }
 
     public List<Integer> listAllCpus() {

@@ -100,6 +100,14 @@ public final class ManagedCluster implements AutoCloseable {
         return measureBytes(directory.toFile());
     }
 
+    /** Calls {@link CpuAffinity#reserveQueryCpus}. Returns false, with no effect, if the nodes are not pinned. */
+    public boolean reserveQueryCpus(boolean isReserved) throws IOException, InterruptedException {
+        if (affinity != null) {
+            affinity.reserveQueryCpus(listProcesses(), isReserved);
+        }
+        return affinity != null;
+    }
+
     /** Removes the cluster and moves this process to the processors that the nodes had. */
     public void stopAndTakeOverNodeCpus() throws IOException, InterruptedException {
         close();
