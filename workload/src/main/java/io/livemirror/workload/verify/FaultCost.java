@@ -1,5 +1,6 @@
 package io.livemirror.workload.verify;
 
+import io.livemirror.core.error.SqlState;
 import io.livemirror.workload.bench.Report;
 import io.livemirror.workload.bench.TimeWindow;
 import io.livemirror.workload.history.Distribution;
@@ -57,7 +58,9 @@ record FaultCost(
                         && probe.receivedMicros() < repairedMicros)
                 .toList();
         List<Observation> rejoinProbes =
-                new TimeWindow(repairedMicros, fault.endMicros()).selectObservations(probes, QueryRole.PROBE);
+                probes.stream()
+                .filter(probe -> probe.scheduledMicros() >= repairedMicros && !isConnectionFailure(probe))
+                .toList();
         long recoveryMicros = Math.max(0, findLastStaleMicros(probes) - repairedMicros);
         List<Observation> dashboards = window.selectObservations(history.observations(), QueryRole.DASHBOARD);
         List<Observation> answered =
@@ -99,6 +102,12 @@ record FaultCost(
                 errorCount);
     }
 
+    /** Such a probe went to a node that was not running. Its client sends the next one to another node. */
+    private static boolean isConnectionFailure(Observation probe) {
+        String state = probe.sqlState();
+        return state != null && (state.startsWith("08") || state.equals(SqlState.ADMIN_SHUTDOWN.getCode()));
+    }
+
     private static String formatFigure(double value) {
         return Double.isNaN(value) ? "-" : "%.0f".formatted(value);
     }
@@ -119,7 +128,8 @@ record FaultCost(
     private static long findLastStaleMicros(List<Observation> probes) {
         return probes.stream()
                 .filter(probe -> probe.answer() == null
-                        || probe.sentMicros() - probe.answer().snapshotMicros() > VisibilityGap.INTERRUPTION_MICROS)
+                        ? !isConnectionFailure(probe)
+                        : probe.sentMicros() - probe.answer().snapshotMicros() > VisibilityGap.INTERRUPTION_MICROS)
                 .mapToLong(Observation::sentMicros)
                 .max()
                 .orElse(0);
