@@ -11,6 +11,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DataType;
+import io.livemirror.log.raft.LogOptions;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.pgwire.ddl.PostgresSourceConnector;
@@ -62,7 +63,7 @@ final class TestServer implements AutoCloseable {
                 Clock.SYSTEM,
                 Thread::startVirtualThread);
         SourceHost host = addService(SourceHost.start(
-                SourceHostOptions.createDefault(directory.resolve("log")),
+                SourceHostOptions.createDefault(directory.resolve("log"), LogOptions.DEFAULT_BUDGET_BYTES),
                 transport,
                 catalogService,
                 storage,

@@ -19,10 +19,10 @@ public record SourceHostOptions(
         Duration checkpointInterval,
         Duration horizonGrace,
         Duration minimumCycle) {
-    public static SourceHostOptions createDefault(Path logDirectory) {
+    public static SourceHostOptions createDefault(Path logDirectory, long logBudgetBytes) {
         return new SourceHostOptions(
                 logDirectory,
-                LogOptions.createDefault(),
+                LogOptions.createDefault().withBudgetBytes(logBudgetBytes),
                 Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 16),
                 Duration.ofSeconds(10),
                 Duration.ofMillis(500),

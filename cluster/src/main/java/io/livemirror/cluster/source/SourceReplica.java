@@ -81,6 +81,8 @@ final class SourceReplica {
         List<Integer> memberIds = definition.placement().logNodeIds();
         return !memberIds.contains(node.getNodeId())
                 || (group.isCaughtUp()
+                        // Before its first sync, a power loss would make this member a second empty disk.
+                        && group.getLog().hasDurableEntry()
                         && Set.copyOf(memberIds)
                                 .equals(Set.copyOf(group.getLog().getVoterIds()))
                         && (!isAssignedToServe() || (publishedStore != null && keepingUp)));

@@ -38,7 +38,8 @@ final class Ballot {
         refused |= !granted;
         if (granted && grantedIds.add(nodeId) && voterIds.contains(nodeId)) {
             confirmedCount += confirmed ? 1 : 0;
-            blankCount += blank ? 1 : 0;
+            // A confirmed member has lost nothing: it is blank only because nothing has reached it yet.
+            blankCount += blank && !confirmed ? 1 : 0;
         }
     }
 

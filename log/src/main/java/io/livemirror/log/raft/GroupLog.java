@@ -34,6 +34,11 @@ public final class GroupLog {
     /** Negative, and never repeated: it stands in for the position of an entry until that write of it is durable. */
     private long lastWriteId;
 
+    /** Positions increase with the index only from this one on, because earlier entries have been relocated. */
+    private long firstOrderedIndex;
+    /** A lower bound of the positions of all entries, while some are before {@code firstOrderedIndex}. */
+    private long floorPosition;
+
     GroupLog(int groupId, WriteAheadLog wal, List<Integer> initialVoterIds) {
         this.groupId = groupId;
         this.wal = wal;
@@ -50,7 +55,12 @@ public final class GroupLog {
         }
         entries = new EntryTable(snapshot.index() + 1);
         if (recovered != null) {
+            floorPosition = Long.MAX_VALUE;
             for (RecoveredGroup.StoredEntry stored : recovered.getEntriesFrom(snapshot.index() + 1)) {
+                if (getEntryCount() > 0 && stored.position() < entries.getPosition(getLastIndex())) {
+                    firstOrderedIndex = getLastIndex() + 1;
+                }
+                floorPosition = Math.min(floorPosition, stored.position());
                 entries.add(stored.entry(), stored.bodyBytes(), stored.position());
             }
         }
@@ -85,6 +95,11 @@ public final class GroupLog {
     /** Returns the term of the entry at {@code index}, which is at least the snapshot's index. */
     public long getEntryTerm(long index) {
         return index == snapshot.index() ? snapshot.term() : entries.getTerm(index);
+    }
+
+    /** Returns whether an entry, or a snapshot of some, is synced on this node. */
+    public boolean hasDurableEntry() {
+        return durableIndex > 0 && arePromisesDurable();
     }
 
     long getTerm() {
@@ -183,6 +198,7 @@ public final class GroupLog {
     void install(Snapshot newSnapshot) {
         snapshot = newSnapshot;
         blank = false;
+        firstOrderedIndex = 0;
         entries = new EntryTable(snapshot.index() + 1);
         durableIndex = snapshot.index();
         evictedIndex = snapshot.index();
@@ -202,7 +218,14 @@ public final class GroupLog {
 
     void onEntryDurable(WalRecord.Entry record, long position) {
         long index = record.index();
-        if (index > snapshot.index() && index <= getLastIndex() && entries.getPosition(index) == record.writeId()) {
+        if (record.isCopy()) {
+            // Writes complete in order, so an entry that has replaced the copied one is not durable yet.
+            if (index > snapshot.index() && index <= durableIndex) {
+                entries.setPosition(index, position);
+            }
+        } else if (index > snapshot.index()
+                && index <= getLastIndex()
+                && entries.getPosition(index) == record.writeId()) {
             entries.setPosition(index, position);
             durableIndex = Math.max(durableIndex, index);
         } else if (index <= snapshot.index() && index == durableIndex + 1) {
@@ -221,7 +244,16 @@ public final class GroupLog {
 
     /** Returns the oldest position in the write-ahead log that this group needs. */
     long getFirstPosition() {
-        return durableIndex > snapshot.index() ? entries.getPosition(snapshot.index() + 1) : wal.getEndPosition();
+        if (durableIndex <= snapshot.index()) {
+            return wal.getEndPosition();
+        }
+        return snapshot.index() + 1 < firstOrderedIndex ? floorPosition : entries.getPosition(snapshot.index() + 1);
+    }
+
+    /** Declares that no entry is before {@code position}, and that only those from {@code orderedIndex} on are in order. */
+    void setFloorPosition(long position, long orderedIndex) {
+        floorPosition = position;
+        firstOrderedIndex = orderedIndex;
     }
 
     private long saveState(boolean discardsEntries) {

@@ -13,6 +13,10 @@ import java.util.concurrent.TimeUnit;
  */
 public record LogOptions(
         int segmentBytes, long budgetBytes, long maxEntryCount, long totalWindowBytes, long electionTimeoutNanos) {
+    public static final long DEFAULT_BUDGET_BYTES = 8L << 30;
+    /** Below this, the segments that are partly live would be a large part of the budget. */
+    public static final long MIN_BUDGET_BYTES = 512 << 20;
+
     private static final int HEAP_BYTES_PER_ENTRY = 150;
 
     /** Uses at most a tenth of the heap for headers, and for bodies about as much, which only overload reaches. */
@@ -20,10 +24,14 @@ public record LogOptions(
         long heapBytes = Runtime.getRuntime().maxMemory();
         return new LogOptions(
                 32 << 20,
-                8L << 30,
+                DEFAULT_BUDGET_BYTES,
                 heapBytes / 10 / HEAP_BYTES_PER_ENTRY,
                 heapBytes / 24,
                 TimeUnit.MILLISECONDS.toNanos(600));
+    }
+
+    public LogOptions withBudgetBytes(long newBudgetBytes) {
+        return new LogOptions(segmentBytes, newBudgetBytes, maxEntryCount, totalWindowBytes, electionTimeoutNanos);
     }
 
     /** Returns the interval of heartbeats, which is also the period of all other timers. */

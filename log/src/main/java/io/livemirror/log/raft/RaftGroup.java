@@ -21,6 +21,7 @@ public final class RaftGroup {
     private final ReplicatedLog node;
     private final GroupLog log;
     private final Elections elections;
+    private final EntryRelocator relocator;
     private final List<Runnable> deferredSends = new ArrayList<>();
     private TargetMembership target;
     private Runnable listener = () -> {};
@@ -45,6 +46,7 @@ public final class RaftGroup {
         log = new GroupLog(groupId, node.getWal(), target.initialVoterIds());
         commitIndex = log.getSnapshot().index();
         elections = new Elections(this, node, log);
+        relocator = new EntryRelocator(this, node);
         elections.scheduleCampaign();
     }
 
@@ -255,6 +257,7 @@ public final class RaftGroup {
     /** Runs once per heartbeat interval. */
     void tick() {
         markChanged();
+        relocator.startIfDue();
         if (leadership != null && !leadership.tick()) {
             resign();
         }
@@ -288,6 +291,7 @@ public final class RaftGroup {
                 following.acknowledge();
             }
         }
+        relocator.continueCopying();
         log.evictBodies(Math.min(consumedIndex, computeReplicatedIndex()), getWindowBytes());
     }
 

@@ -2,12 +2,14 @@ package io.livemirror.log.wal;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** What the write-ahead log holds for one group: its latest state and consecutive entries, without their bodies. */
+/** What the write-ahead log holds for one group: its latest state and its entries, without their bodies. */
 public final class RecoveredGroup {
-    private final List<StoredEntry> entries = new ArrayList<>();
+    private final NavigableMap<Long, StoredEntry> entries = new TreeMap<>();
     private byte[] state = LogEntry.NO_BYTES;
-    private long firstIndex;
 
     /** An entry without its body, which {@link WriteAheadLog#readBodies} finds at {@code position}. */
     public record StoredEntry(LogEntry entry, int bodyBytes, long position) {}
@@ -16,10 +18,16 @@ public final class RecoveredGroup {
         return state;
     }
 
-    /** Returns the entries from {@code index} on, or none if the entry at {@code index} is missing. */
+    /** Returns the consecutive entries from {@code index} on, or none if the entry at {@code index} is missing. */
     public List<StoredEntry> getEntriesFrom(long index) {
-        long offset = index - firstIndex;
-        return offset < 0 || offset > entries.size() ? List.of() : entries.subList((int) offset, entries.size());
+        List<StoredEntry> consecutive = new ArrayList<>();
+        for (Map.Entry<Long, StoredEntry> entry : entries.tailMap(index, true).entrySet()) {
+            if (entry.getKey() != index + consecutive.size()) {
+                break;
+            }
+            consecutive.add(entry.getValue());
+        }
+        return consecutive;
     }
 
     void applyState(byte[] newState, boolean discardsEntries) {
@@ -29,15 +37,10 @@ public final class RecoveredGroup {
         }
     }
 
-    void applyEntry(long index, StoredEntry stored) {
-        long offset = index - firstIndex;
-        if (offset < 0 || offset > entries.size()) {
-            // The earlier entries were in released segments.
-            entries.clear();
-            firstIndex = index;
-        } else {
-            entries.subList((int) offset, entries.size()).clear();
+    void applyEntry(long index, StoredEntry stored, boolean isCopy) {
+        if (!isCopy && !entries.isEmpty() && index <= entries.lastKey()) {
+            entries.tailMap(index, true).clear();
         }
-        entries.add(stored);
+        entries.put(index, stored);
     }
 }

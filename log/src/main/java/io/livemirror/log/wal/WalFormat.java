@@ -15,10 +15,11 @@ import org.agrona.BitUtil;
  * entry  = 1 groupId:4 index:8 term:8 membership:1 length:4 header length:4 body bodyChecksum:4
  * state  = 2 groupId:4 discardsEntries:1 length:4 bytes
  * drop   = 3 groupId:4
+ * copy   = 4, then as an entry   (since version 2; unlike an entry, it does not remove the later entries)
  * </pre>
  */
 final class WalFormat {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     static final int FRAME_HEADER_BYTES = 24;
     static final int GENERATION_OFFSET = 8;
     static final int SALT_OFFSET = 16;
@@ -26,6 +27,7 @@ final class WalFormat {
     static final byte ENTRY = 1;
     static final byte STATE = 2;
     static final byte DROP = 3;
+    static final byte COPY = 4;
 
     private static final int LENGTH_OFFSET = 4;
     private static final int RECORD_PREFIX_BYTES = 1 + Integer.BYTES;
@@ -45,7 +47,7 @@ final class WalFormat {
     /** Writes an entry into the frame that starts at {@code framePosition}, and returns the position of its body. */
     static long putEntry(ByteBuffer frame, long framePosition, WalRecord.Entry record) {
         byte[] body = record.entry().body();
-        frame.put(ENTRY).putInt(record.groupId()).putLong(record.index());
+        frame.put(record.isCopy() ? COPY : ENTRY).putInt(record.groupId()).putLong(record.index());
         record.entry().encode(frame);
         long position = framePosition + frame.position() - body.length;
         frame.putInt(computeBodyChecksum(body, position));

@@ -7,7 +7,14 @@ public sealed interface WalRecord {
      *
      * @param writeId is returned to {@link WriteAheadLog.Listener#onEntryDurable}
      */
-    record Entry(int groupId, long index, LogEntry entry, long writeId) implements WalRecord {}
+    record Entry(int groupId, long index, LogEntry entry, long writeId) implements WalRecord {
+        /** Marks a second copy of a stored entry, which replaces only that entry. */
+        public static final long COPY_WRITE_ID = Long.MAX_VALUE;
+
+        public boolean isCopy() {
+            return writeId == COPY_WRITE_ID;
+        }
+    }
 
     /** Replaces the group's opaque state, and removes all its entries if {@code discardsEntries}. */
     record State(int groupId, byte[] state, boolean discardsEntries) implements WalRecord {}

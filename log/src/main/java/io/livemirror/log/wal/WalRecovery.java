@@ -93,8 +93,8 @@ final class WalRecovery {
     /** Returns the end offset of each earlier live generation, and moves {@code frame} to the header's records. */
     private static SortedMap<Long, Integer> readHeader(ByteBuffer frame, Path path) throws IOException {
         int version = frame.position(WalFormat.FRAME_HEADER_BYTES).getInt();
-        if (version != WalFormat.VERSION) {
-            throw new IOException("file=%s has formatVersion=%d, and this release reads formatVersion=%d"
+        if (version < 1 || version > WalFormat.VERSION) {
+            throw new IOException("file=%s has formatVersion=%d, and this release reads formatVersion=1 to %d"
                     .formatted(path, version, WalFormat.VERSION));
         }
         SortedMap<Long, Integer> endOffsets = new TreeMap<>();
@@ -141,7 +141,8 @@ final class WalRecovery {
             byte type = frame.get();
             int groupId = frame.getInt();
             switch (type) {
-                case WalFormat.ENTRY -> applyEntry(frame, framePosition, findOrCreateGroup(groupId));
+                case WalFormat.ENTRY, WalFormat.COPY ->
+                    applyEntry(frame, framePosition, findOrCreateGroup(groupId), type == WalFormat.COPY);
                 case WalFormat.STATE -> {
                     boolean discardsEntries = Fields.getBoolean(frame);
                     findOrCreateGroup(groupId).applyState(Fields.getBytes(frame), discardsEntries);
@@ -152,12 +153,13 @@ final class WalRecovery {
         }
     }
 
-    private static void applyEntry(ByteBuffer frame, long framePosition, RecoveredGroup group) {
+    private static void applyEntry(ByteBuffer frame, long framePosition, RecoveredGroup group, boolean isCopy) {
         long index = frame.getLong();
         LogEntry entry =
                 new LogEntry(frame.getLong(), Fields.getBoolean(frame), Fields.getBytes(frame), LogEntry.NO_BYTES);
         int bodyBytes = frame.getInt();
-        group.applyEntry(index, new RecoveredGroup.StoredEntry(entry, bodyBytes, framePosition + frame.position()));
+        group.applyEntry(
+                index, new RecoveredGroup.StoredEntry(entry, bodyBytes, framePosition + frame.position()), isCopy);
         frame.position(frame.position() + bodyBytes + Integer.BYTES);
     }
 

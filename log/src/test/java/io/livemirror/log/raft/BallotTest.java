@@ -39,6 +39,14 @@ class BallotTest {
     }
 
     @Test
+    void confirmedMemberThatHasStoredNothingIsNoEmptyDisk() {
+        ballot.addVote(1, true, false, false);
+        ballot.addVote(2, true, true, true);
+        ballot.addVote(3, true, false, true);
+        assertThat(ballot.isWon(true)).isTrue();
+    }
+
+    @Test
     void learnerWithALongerLogDoesNotPreventAnElection() {
         Ballot growing = new Ballot(1, false, List.of(1, 2), THREE_NODES);
         growing.addVote(1, true, false, false);

@@ -129,6 +129,25 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
     }
 
     @Test
+    void copiesKeepLaterEntriesAndOutliveTheirOriginals() throws IOException {
+        writeEntries(1, 20, 1);
+        long copyStartPosition = wal.getEndPosition();
+        copyEntries(1, 10);
+        assertThat(recover().getEntriesFrom(1)).hasSize(20);
+        writeEntries(21, 21, 1);
+        copyEntries(11, 20);
+        wal.release(copyStartPosition);
+        wal.flush(this);
+        writeEntries(22, 40, 1);
+
+        List<RecoveredGroup.StoredEntry> entries = recover().getEntriesFrom(1);
+
+        assertThat(entries).hasSize(40).allMatch(entry -> entry.position() >= copyStartPosition);
+        assertThat(readBody(entries.get(4).position(), entries.get(4).bodyBytes()))
+                .isEqualTo(createBody(5));
+    }
+
+    @Test
     void droppedGroupIsNotRecovered() throws IOException {
         writeEntries(1, 3, 1);
         write(new WalRecord.Drop(GROUP_ID));
@@ -153,6 +172,13 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
     private void writeEntries(long firstIndex, long lastIndex, long term) {
         for (long index = firstIndex; index <= lastIndex; index++) {
             write(new WalRecord.Entry(GROUP_ID, index, new LogEntry(term, false, new byte[3], createBody(index)), -1));
+        }
+    }
+
+    private void copyEntries(long firstIndex, long lastIndex) {
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            LogEntry entry = new LogEntry(1, false, new byte[3], createBody(index));
+            write(new WalRecord.Entry(GROUP_ID, index, entry, WalRecord.Entry.COPY_WRITE_ID));
         }
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.log.raft.LogOptions;
 import io.livemirror.objectstore.S3Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -33,6 +34,7 @@ public record NodeConfig(
         @Nullable Path objectDirectory,
         @Nullable S3Settings s3,
         long memoryBytes,
+        long logBudgetBytes,
         int queryThreadCount,
         @Nullable Path securityDirectory,
         Map<Integer, InetSocketAddress> peerAddresses) {
@@ -65,6 +67,7 @@ public record NodeConfig(
                 isS3 ? null : directory.resolve(objectStore),
                 s3,
                 table.getValue("memory", NodeConfig::parseMemory, ByteSizes.parse(DEFAULT_MEMORY)),
+                table.getValue("log_budget", NodeConfig::parseLogBudget, LogOptions.DEFAULT_BUDGET_BYTES),
                 table.getInteger(
                         "query_threads",
                         1,
@@ -91,6 +94,7 @@ public record NodeConfig(
                 data_directory = "%s"
                 object_store = "%s"
                 memory = "%dm"
+                log_budget = "%dm"
                 query_threads = %d
                 zone = "%s"
                 listen_host = "%s"
@@ -105,6 +109,7 @@ public record NodeConfig(
                         dataDirectory,
                         s3 == null ? objectDirectory : s3,
                         memoryBytes >> 20,
+                        logBudgetBytes >> 20,
                         queryThreadCount,
                         node.zone(),
                         listenHost,
@@ -120,6 +125,15 @@ public record NodeConfig(
 
     public InetSocketAddress createListenAddress(int port) {
         return new InetSocketAddress(listenHost, port);
+    }
+
+    private static long parseLogBudget(String text) {
+        long byteCount = ByteSizes.parse(text);
+        if (byteCount < LogOptions.MIN_BUDGET_BYTES) {
+            throw new IllegalArgumentException(
+                    "\"%s\" is below the minimum of %dm".formatted(text, LogOptions.MIN_BUDGET_BYTES >> 20));
+        }
+        return byteCount;
     }
 
     private static JsonNode parseToml(Path file) throws IOException {

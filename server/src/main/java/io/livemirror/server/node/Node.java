@@ -103,7 +103,7 @@ final class Node {
 
         StorageEngine storage = openStorage(directory, objectStore);
         SourceHost host = addService(SourceHost.start(
-                SourceHostOptions.createDefault(directory.resolve("log")),
+                SourceHostOptions.createDefault(directory.resolve("log"), config.logBudgetBytes()),
                 transport,
                 catalogs,
                 storage,

@@ -27,6 +27,14 @@ class NodeConfigTest {
     }
 
     @Test
+    void logBudgetHasADefaultAndAMinimum() throws IOException {
+        assertThat(read(MINIMAL).logBudgetBytes()).isEqualTo(8L << 30);
+        assertThat(read(MINIMAL + "log_budget = '20g'").logBudgetBytes()).isEqualTo(20L << 30);
+        assertThatThrownBy(() -> read(MINIMAL + "log_budget = '100m'"))
+                .hasMessageContaining("log_budget: \"100m\" is below the minimum of 512m");
+    }
+
+    @Test
     void everyWrongKeyIsNamed() {
         assertThatThrownBy(() -> read(
                         "node_id = 0\nmemory = 4\nsqlport = 1\nobject_store = 's3://bucket'\n[s3]\nendpoint = 'host'"))

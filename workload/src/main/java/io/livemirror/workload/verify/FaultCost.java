@@ -57,8 +57,7 @@ record FaultCost(
                         && probe.sentMicros() >= gap.endMicros() + RESUMPTION_MICROS
                         && probe.receivedMicros() < repairedMicros)
                 .toList();
-        List<Observation> rejoinProbes =
-                probes.stream()
+        List<Observation> rejoinProbes = probes.stream()
                 .filter(probe -> probe.scheduledMicros() >= repairedMicros && !isConnectionFailure(probe))
                 .toList();
         long recoveryMicros = Math.max(0, findLastStaleMicros(probes) - repairedMicros);

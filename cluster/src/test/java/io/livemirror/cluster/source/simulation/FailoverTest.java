@@ -222,6 +222,19 @@ class FailoverTest {
         cluster.waitUntil("the new source saves", () -> created.savedSequence > 0);
     }
 
+    @Test
+    void diskCanBeLostAsSoonAsANewSourceIsReady() {
+        logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
+        SimulatedSender created = cluster.addSender();
+        cluster.moveSource(created.sourceId, List.of(1, 2, 3));
+        cluster.waitUntil("all nodes are ready", () -> created.savedSequence > 0 && cluster.isRecovered());
+        cluster.nodes.forEach(SimulatedNode::cutPower);
+        logFollower.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+        servingFollower.wipeDisk();
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.checkConvergence();
+    }
+
     private boolean forceLeadership(SimulatedNode node) {
         CompletableFuture<Boolean> result = node.findGroup(sender.sourceId).forceLeadership();
         cluster.waitUntil("the forced election ends", result::isDone);

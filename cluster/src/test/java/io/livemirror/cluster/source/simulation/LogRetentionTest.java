@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,32 @@ class LogRetentionTest {
         cluster.nodes.forEach(SimulatedNode::cutPower);
         cluster.nodes.forEach(SimulatedNode::start);
         cluster.checkConvergence();
+    }
+
+    @Test
+    void sourceWithoutAQuorumDoesNotKeepTheSegmentsOfOthers() {
+        try (SimulatedCluster large = new SimulatedCluster(2, 5)) {
+            SimulatedSender stalled = large.addSender();
+            SimulatedSender active = large.addSender();
+            large.moveSource(stalled.sourceId, List.of(1, 4, 5));
+            large.moveSource(active.sourceId, List.of(1, 2, 3));
+            large.waitUntil("the sources have moved", large::isSettled);
+            large.getNode(4).kill();
+            large.getNode(5).kill();
+            SimulatedNode survivor = large.getNode(1);
+            long lastIndex = survivor.findGroup(stalled.sourceId).getLog().getLastIndex();
+            for (int restartCount = 0; restartCount < 8; restartCount++) {
+                large.scheduler.runFor(8 * Scheduler.SECOND);
+                assertThat(survivor.process.sourceNode.getLog().getLiveBytes())
+                        .isLessThan(large.options.log().budgetBytes() / 2);
+                survivor.cutPower();
+                survivor.start();
+                assertThat(survivor.findGroup(stalled.sourceId).getLog().getLastIndex())
+                        .isGreaterThanOrEqualTo(lastIndex);
+            }
+            large.nodes.forEach(SimulatedNode::start);
+            large.checkConvergence();
+        }
     }
 
     @Test

@@ -1,0 +1,86 @@
+package io.livemirror.log.raft;
+
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.log.wal.WalRecord;
+import io.livemirror.log.wal.WriteAheadLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the entries of a group that cannot truncate, such as one without a quorum, to the end of the write-ahead log.
+ * Segments are freed in order, so those entries would otherwise hold the segments of all other groups.
+ */
+final class EntryRelocator {
+    /** A group is stalled once the others have written this fraction of the budget since its last entry. */
+    private static final int STALLED_BUDGET_DIVISOR = 8;
+    /** They must also have written this multiple of its size, which bounds the cost of copying it repeatedly. */
+    private static final int STALLED_SIZE_RATIO = 4;
+    /** A group that still appends is copied if it holds this fraction of the budget with a negligible size. */
+    private static final int SPARSE_BUDGET_DIVISOR = 4;
+
+    private static final int SPARSE_SIZE_RATIO = 1_000;
+
+    private final RaftGroup group;
+    private final GroupLog log;
+    private final WriteAheadLog wal;
+    private final long budgetBytes;
+    private final EntryReader reader;
+    /** The table whose entries are being copied, or null. Installing a snapshot replaces it. */
+    private @Nullable EntryTable copiedTable;
+
+    private long startPosition;
+    private long nextIndex;
+    private long endIndex;
+    private long lastRecordNumber;
+
+    EntryRelocator(RaftGroup group, ReplicatedLog node) {
+        this.group = group;
+        log = group.getLog();
+        wal = node.getWal();
+        budgetBytes = node.getOptions().budgetBytes();
+        reader = new EntryReader(group, wal);
+    }
+
+    void startIfDue() {
+        if (copiedTable == null && isDue()) {
+            copiedTable = log.getEntries();
+            startPosition = wal.getEndPosition();
+            nextIndex = 0;
+            endIndex = log.getDurableIndex();
+            log.setFloorPosition(log.getFirstPosition(), Long.MAX_VALUE);
+        }
+    }
+
+    /** Queues the next copies once the previous ones are durable, so that they never delay a write by much. */
+    void continueCopying() {
+        if (copiedTable == null || !wal.isDurable(lastRecordNumber)) {
+            return;
+        }
+        nextIndex = Math.max(nextIndex, log.getSnapshot().index() + 1);
+        endIndex = Math.min(endIndex, log.getDurableIndex());
+        if (!copiedTable.equals(log.getEntries())) {
+            copiedTable = null;
+        } else if (nextIndex > endIndex) {
+            copiedTable = null;
+            log.setFloorPosition(startPosition, log.getLastIndex() + 1);
+        } else {
+            List<LogEntry> entries = reader.read(nextIndex, endIndex, group.getWindowBytes());
+            for (LogEntry entry : entries) {
+                lastRecordNumber = wal.append(
+                        new WalRecord.Entry(group.getGroupId(), nextIndex++, entry, WalRecord.Entry.COPY_WRITE_ID));
+            }
+        }
+    }
+
+    private boolean isDue() {
+        long durableIndex = log.getDurableIndex();
+        if (durableIndex <= log.getSnapshot().index()) {
+            return false;
+        }
+        long sizeBytes = log.countBytes(log.getSnapshot().index(), durableIndex);
+        long heldBytes = wal.countBytesSince(log.getFirstPosition());
+        long idleBytes = wal.countBytesSince(log.getEntries().getPosition(durableIndex));
+        return idleBytes > Math.max(budgetBytes / STALLED_BUDGET_DIVISOR, STALLED_SIZE_RATIO * sizeBytes)
+                || heldBytes > Math.max(budgetBytes / SPARSE_BUDGET_DIVISOR, SPARSE_SIZE_RATIO * sizeBytes);
+    }
+}
