@@ -207,3 +207,13 @@ SELECT 1 / 0 FROM empty
 SELECT id FROM large WHERE y / (x - y) > 0 AND x <> y
 SELECT id FROM large WHERE y / (x - y) = 1 AND x + 0 <> y + 0
 SELECT a.id, b.id FROM a JOIN b ON a.k = b.k AND a.y / (a.x - b.x) > 0 AND a.x <> b.x
+
+-- Queries that analysts write.
+SELECT g, count(*) OVER (ORDER BY t RANGE '1 month' PRECEDING), count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND '1 month' FOLLOWING) FROM generate_series(1, 200) g, LATERAL (SELECT timestamp '2025-01-01' + g * interval '17:23:11' AS t) times
+SELECT count(DISTINCT (x, y)), count(DISTINCT (x::text, y / 2.0, k > 1)) FILTER (WHERE id > 3) FROM large
+SELECT count(DISTINCT (x, y * interval '1 day')) FROM large -- unsupported
+SELECT replace(json_agg(t)::text, chr(10), '|') FROM (SELECT id, x FROM a ORDER BY id) t
+SELECT replace(json_agg(b.* ORDER BY a.id)::text, chr(10), '|'), json_agg(b.x ORDER BY a.id) FROM a LEFT JOIN b ON a.id = b.id + 2
+SELECT l.id, r.id, (date '2025-01-01' + l.x, date '2025-01-01' + l.y) OVERLAPS (date '2025-01-01' + r.x, date '2025-01-01' + r.y) FROM large l, large r
+SELECT (time '01:00', time '03:00') OVERLAPS ('02:00', '04:00'), NOT (timestamp '2025-01-01', '2025-01-02') OVERLAPS ('2025-01-02', '2025-01-03')
+SELECT (1, 2, 3) OVERLAPS (1, 2)

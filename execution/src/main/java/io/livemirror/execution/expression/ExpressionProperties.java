@@ -29,8 +29,7 @@ public final class ExpressionProperties {
             "to_char",
             "to_date",
             "to_json",
-            "to_jsonb",
-            "to_number");
+            "to_jsonb");
 
     private ExpressionProperties() {}
 

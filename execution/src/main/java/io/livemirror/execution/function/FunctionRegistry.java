@@ -36,6 +36,7 @@ public final class FunctionRegistry {
         DateTimeOperators.register(registry);
         DateTimeFunctions.register(registry);
         DateTimeFields.register(registry);
+        PeriodFunctions.register(registry);
         TextFunctions.register(registry);
         LikeMatcher.register(registry);
         BinaryFunctions.register(registry);

@@ -42,6 +42,19 @@ final class FunctionBinder {
     }
 
     Expression bindCall(FunctionCall call) {
+        Expression result = bindCallByKind(call);
+        boolean aggregatesRows = call.name().name().equals("json_agg")
+                && isRecordName(call.arguments().getFirst());
+        return aggregatesRows ? RecordArguments.removeFirstRowPrefix(result) : result;
+    }
+
+    private boolean isRecordName(ExpressionNode node) {
+        return node instanceof ExpressionNode.Star
+                || (node instanceof ExpressionNode.ColumnName
+                        && !binder.bindColumn(node).fields().isEmpty());
+    }
+
+    private Expression bindCallByKind(FunctionCall call) {
         String name = call.name().name();
         if (call.window() != null) {
             return new WindowBinder(binder).bindCall(call, call.window());
@@ -105,6 +118,12 @@ final class FunctionBinder {
         String name = call.name().name();
         if (name.equals("make_interval")) {
             return bindIntervalArguments(call, argumentBinder);
+        }
+        if (name.equals("count")
+                && call.distinct()
+                && call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof ExpressionNode.Row row) {
+            return List.of(RecordArguments.createDistinctKey(argumentBinder.bindRow(row)));
         }
         if (!RecordArguments.acceptsRecord(name) || call.arguments().size() != 1 || call.distinct()) {
             return argumentBinder.bindExpressions(call.arguments());

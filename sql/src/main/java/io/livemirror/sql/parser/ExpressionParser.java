@@ -19,6 +19,7 @@ import io.livemirror.sql.ast.WindowDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Parses operators by precedence climbing, with the precedence table of PostgreSQL's grammar. */
 final class ExpressionParser {
@@ -213,6 +214,19 @@ final class ExpressionParser {
         return new IsTest(left, tokens.readEnum(TestKind.class), negated, position);
     }
 
+    private ExpressionNode parseOverlaps(ExpressionNode left, int position) {
+        if (!(left instanceof ExpressionNode.Row first
+                && first.fields().size() == 2
+                && parseArithmetic() instanceof ExpressionNode.Row second
+                && second.fields().size() == 2)) {
+            throw tokens.createSyntaxError();
+        }
+        return ExpressionNode.FunctionCall.of(
+                "overlaps",
+                Stream.concat(first.fields().stream(), second.fields().stream()).toList(),
+                position);
+    }
+
     private ExpressionNode parsePattern(ExpressionNode left, int position) {
         boolean negated = tokens.accept("not");
         if (tokens.accept("between")) {
@@ -228,8 +242,8 @@ final class ExpressionParser {
                             ? new SubqueryComparison(left, "=", false, queries.parseParenthesizedQuery(), position)
                             : new InList(left, tokens.readParenthesizedList(this::parseExpression), position));
         }
-        if (tokens.isAt("overlaps")) {
-            throw tokens.createUnsupported("OVERLAPS");
+        if (tokens.accept("overlaps")) {
+            return parseOverlaps(left, position);
         }
         Token keyword = tokens.readToken();
         boolean isSimilar = keyword.is("similar");

@@ -21,20 +21,26 @@ final class FrameRanges {
 
     private final WindowFrame frame;
     private final WindowInput input;
-    private final Page page;
+
     private final Runs partitions;
     private final Runs peers;
-    private final int[] starts;
-    private final int[] ends;
+    private Page page;
+    private int[] starts = {0};
+    private int[] ends = {0};
 
-    FrameRanges(WindowFrame frame, WindowInput input, Page page) {
+    FrameRanges(WindowFrame frame, WindowInput input) {
         this.frame = frame;
         this.input = input;
-        this.page = page;
+        page = input.rows().getPage(0);
         partitions = input.rows().getPartitions();
         peers = input.rows().getPeerGroups();
-        starts = computeBoundaries(frame.start(), false);
-        ends = computeBoundaries(frame.end(), true);
+    }
+
+    /** Computes the frames of {@code nextPage}. Pages must be passed in order. */
+    void advanceToPage(Page nextPage) {
+        page = nextPage;
+        starts = computeBoundaries(frame.start(), false, starts[starts.length - 1]);
+        ends = computeBoundaries(frame.end(), true, ends[ends.length - 1]);
     }
 
     /** Writes the start and the exclusive end of each of three ascending, possibly empty, ranges to {@code ranges}. */
@@ -57,7 +63,7 @@ final class FrameRanges {
         ranges[5] = end;
     }
 
-    private int[] computeBoundaries(Bound bound, boolean isEnd) {
+    private int[] computeBoundaries(Bound bound, boolean isEnd, int previousBoundary) {
         Expression expression = bound.value();
         ColumnVector values = expression == null
                 ? null
@@ -73,7 +79,12 @@ final class FrameRanges {
                 case PRECEDING, FOLLOWING -> {
                     Objects.requireNonNull(values);
                     if (frame.unit() == WindowFrame.Unit.RANGE) {
-                        yield findByValue(row, values, bound.kind(), isEnd, index == 0 ? row : boundaries[index - 1]);
+                        yield findByValue(
+                                row,
+                                values,
+                                bound.kind(),
+                                isEnd,
+                                index == 0 ? previousBoundary : boundaries[index - 1]);
                     }
                     long offset = readOffset((LongVector) values, index, isEnd);
                     yield findByOffset(row, bound.kind() == BoundKind.PRECEDING ? -offset : offset, isEnd);
@@ -97,7 +108,10 @@ final class FrameRanges {
                 peers.getRunIndex(partitionEnd - 1) + 1));
     }
 
-    /** Returns the first row that sorts at the bound's value or, for an end, after it. */
+    /**
+     * Returns the first row that sorts at the bound's value or, for an end, after it. As in PostgreSQL, a boundary never
+     * moves back, although a bound can: a month before 29 March 23:00 is after a month before 30 March 01:00.
+     */
     private int findByValue(int row, ColumnVector values, BoundKind kind, boolean isEnd, int previousBoundary) {
         SortKey key = input.orderKeys().getFirst();
         int index = row - page.firstRow();
@@ -113,9 +127,8 @@ final class FrameRanges {
                     SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
                     "invalid preceding or following size in window function");
         }
-        int start = partitions.getStart(row);
-        int end = partitions.getEnd(row);
-        return RowSearch.findFirstNear(start, end, Math.clamp(previousBoundary, start, end), candidate -> {
+        int start = Math.max(previousBoundary, partitions.getStart(row));
+        return RowSearch.findFirstFromStart(start, partitions.getEnd(row), candidate -> {
             int order = compareWithBound(key, candidate, values, index);
             return isEnd ? order > 0 : order >= 0;
         });

@@ -21,12 +21,9 @@ final class RowSearch {
         return low;
     }
 
-    /** Equals {@link #findFirst}, but reads only indexes near {@code guess} if the result is shortly after it. */
-    static int findFirstNear(int start, int end, int guess, IntPredicate isAccepted) {
-        if (guess > start && isAccepted.test(guess - 1)) {
-            return findFirst(start, guess - 1, isAccepted);
-        }
-        int low = guess;
+    /** Equals {@link #findFirst}, but reads no index that is twice as far from {@code start} as the result. */
+    static int findFirstFromStart(int start, int end, IntPredicate isAccepted) {
+        int low = start;
         long step = 1;
         while (step <= end - low && !isAccepted.test((int) (low + step - 1))) {
             low += (int) step;

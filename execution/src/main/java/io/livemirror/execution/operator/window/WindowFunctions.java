@@ -18,10 +18,12 @@ final class WindowFunctions {
     private final WindowCall call;
     private final WindowInput input;
     private final Page page;
+    private final FrameRanges frames;
     private final Runs partitions;
     private final Runs peers;
 
-    WindowFunctions(WindowCall call, WindowInput input, Page page) {
+    WindowFunctions(WindowCall call, WindowInput input, Page page, FrameRanges frames) {
+        this.frames = frames;
         this.call = call;
         this.input = input;
         this.page = page;
@@ -94,7 +96,7 @@ final class WindowFunctions {
     }
 
     private ColumnVector computeFrameValues() {
-        FrameRanges frames = new FrameRanges(call.frame(), input, page);
+        frames.advanceToPage(page);
         int[] ranges = new int[FrameRanges.BOUNDARY_COUNT];
         // Selecting shares the bytes of a value that consecutive frames repeat.
         VectorBuilder values = new VectorBuilder(call.resultType());

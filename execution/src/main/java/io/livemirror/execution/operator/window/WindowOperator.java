@@ -66,6 +66,9 @@ public final class WindowOperator {
         FrameAggregator[] aggregators = node.calls().stream()
                 .map(call -> call.aggregate() == null ? null : new FrameAggregator(call.aggregate(), input))
                 .toArray(FrameAggregator[]::new);
+        List<FrameRanges> frames = node.calls().stream()
+                .map(call -> new FrameRanges(call.frame(), input))
+                .toList();
         for (int pageIndex = 0; pageIndex < rows.getPageCount(); pageIndex++) {
             Page page = rows.getPage(pageIndex);
             ColumnVector[] results = new ColumnVector[aggregators.length];
@@ -73,8 +76,8 @@ public final class WindowOperator {
                 WindowCall call = node.calls().get(index);
                 FrameAggregator aggregator = aggregators[index];
                 results[index] = aggregator == null
-                        ? new WindowFunctions(call, input, page).evaluateFunction()
-                        : aggregator.aggregateFrames(page, new FrameRanges(call.frame(), input, page));
+                        ? new WindowFunctions(call, input, page, frames.get(index)).evaluateFunction()
+                        : aggregator.aggregateFrames(page, frames.get(index));
             }
             outputBatches(page.batch().keepLeadingColumns(inputTypes.size()).appendColumns(results), output);
         }
