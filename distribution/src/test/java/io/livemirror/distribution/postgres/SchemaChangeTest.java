@@ -3,6 +3,8 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +63,46 @@ class SchemaChangeTest extends MirrorTestBase {
         }
     }
 
+    /** Each script is one transaction, so no reading of the catalog sees its first DDL statement alone. */
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "ALTER TABLE item SET UNLOGGED; UPDATE item SET amount = -1; ALTER TABLE item SET LOGGED",
+        "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'; UPDATE item SET amount = -1; ALTER TYPE mood RENAME VALUE 'fine' TO 'ok'",
+        """
+        CREATE UNIQUE INDEX other_key ON item (amount, code); ALTER TABLE item ALTER amount SET NOT NULL;
+        ALTER TABLE item REPLICA IDENTITY USING INDEX other_key; UPDATE item SET id = -2 WHERE id = 2;
+        ALTER TABLE item REPLICA IDENTITY DEFAULT""",
+        """
+        ALTER TABLE item REPLICA IDENTITY FULL, DROP CONSTRAINT item_pkey; INSERT INTO item VALUES (2, 'copy', -1);
+        DELETE FROM item WHERE amount = -1; ALTER TABLE item ADD PRIMARY KEY (id)"""
+    })
+    void ddlThatIsUndoneReloadsTheTable(String script) throws Exception {
+        shard.execute(script + "; " + TOUCH_ROW);
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @Test
+    void unloggedChangesOfATableWithoutToastAreLoaded() throws Exception {
+        shard.execute("CREATE TABLE narrow (id int PRIMARY KEY); INSERT INTO narrow VALUES (1)");
+        waitUntilEqual(shard, "TABLE narrow");
+        shard.execute("ALTER TABLE narrow SET UNLOGGED; INSERT INTO narrow VALUES (2); ALTER TABLE narrow SET LOGGED; INSERT INTO narrow VALUES (3)");
+        assertEqualAfterLoad(shard, "TABLE narrow");
+        shard.execute("TRUNCATE narrow; INSERT INTO narrow VALUES (4)");
+        assertEqualNow(shard, "TABLE narrow");
+    }
+
+    @Test
+    void changesOutsideThePublishedSchemaAreLoaded() throws Exception {
+        Shard second = createShard();
+        second.execute(CREATE_TABLE, "DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLES IN SCHEMA public");
+        cluster.execute(second.formatCreateSource());
+        assertEqualAfterLoad(second, "TABLE item");
+        second.execute("""
+                CREATE SCHEMA staging; ALTER TABLE item SET SCHEMA staging; UPDATE staging.item SET amount = -1;
+                ALTER TABLE staging.item SET SCHEMA public;""" + TOUCH_ROW);
+        assertEqualAfterLoad(second, "TABLE item");
+    }
+
     @Test
     void ddlOnAnIdleTableIsNoticed() throws Exception {
         shard.execute("ALTER TABLE item ADD label text DEFAULT 'none'");
@@ -108,6 +150,8 @@ class SchemaChangeTest extends MirrorTestBase {
         shard.execute(
                 "VACUUM FULL item",
                 "ANALYZE item",
+                "REINDEX TABLE CONCURRENTLY item",
+                "GRANT SELECT ON item TO PUBLIC",
                 "CREATE INDEX ON item (code)",
                 "ALTER TYPE mood ADD VALUE 'glad'",
                 "UPDATE item SET m = 'glad' WHERE id = 1");
@@ -138,6 +182,7 @@ class SchemaChangeTest extends MirrorTestBase {
         for (String ddl : new String[] {
             "TRUNCATE event_1",
             "CREATE TABLE event_3 (LIKE event INCLUDING ALL); INSERT INTO event_3 VALUES (3, 3); ALTER TABLE event ATTACH PARTITION event_3 FOR VALUES IN (3)",
+            "ALTER TABLE event DETACH PARTITION event_2; INSERT INTO event_2 VALUES (2, 4); ALTER TABLE event ATTACH PARTITION event_2 FOR VALUES IN (2)",
             "DROP TABLE event_2"
         }) {
             shard.execute(ddl);

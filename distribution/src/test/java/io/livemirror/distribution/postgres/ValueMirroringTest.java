@@ -3,6 +3,7 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -15,6 +16,10 @@ import org.junit.jupiter.api.Test;
 /** Every value and every kind of change arrives exactly, by load and by stream. */
 class ValueMirroringTest extends MirrorTestBase {
     /** About 100 kB that does not compress, so it is stored out of line. */
+    private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final String DOCUMENT_QUERY = "SELECT id, md5(body), n FROM doc";
+    private static final String COPY_TRANSACTIONS_QUERY =
+            "SELECT pid, xact_start FROM pg_stat_activity WHERE datname = current_database() AND query LIKE 'COPY (%' AND backend_xmin IS NOT NULL";
     private static final String LARGE_TEXT = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 3000) i)";
 
     @Test
@@ -123,30 +128,48 @@ class ValueMirroringTest extends MirrorTestBase {
                 "INSERT INTO doc SELECT i, CASE WHEN i <= 3 THEN %s END, 0 FROM generate_series(1, 6000) i"
                         .formatted(LARGE_TEXT));
         cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 2000)");
-        String query = "SELECT id, md5(body), n FROM doc";
-        assertEqualAfterLoad(shard, query);
+        assertEqualAfterLoad(shard, DOCUMENT_QUERY);
+        for (int attemptIndex = 0; !changeRowsDuringReload(attemptIndex); attemptIndex++) {
+            assertThat(attemptIndex).as("attempts whose changes did not overlap a copy").isLessThan(MAX_ATTEMPT_COUNT);
+        }
+        assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
+    }
+
+    /**
+     * Reloads the table, changes its rows and compares them. Returns whether the source proved that the changes
+     * overlapped the copy that completed the load. They do not if this thread is late, or a new leader restarts the load.
+     */
+    private boolean changeRowsDuringReload(int attemptIndex) throws Exception {
+        boolean overlapsCopy;
         try (Connection open = shard.connect()) {
-            Sql.execute(open, "BEGIN; UPDATE doc SET n = 1 WHERE id = 1");
+            Sql.execute(open, "BEGIN; UPDATE doc SET n = n + 1 WHERE id = 1");
             cluster.execute("ALTER SOURCE %s RELOAD TABLE doc".formatted(shard.name()));
             waitUntil(() -> assertThat(queryStatus(shard, "state, load_progress"))
                     .startsWith("loading|")
                     .contains("running transactions"));
-            shard.execute("INSERT INTO doc VALUES (-1, 'before the snapshot', 0)");
+            shard.execute("INSERT INTO doc VALUES (%d, 'before the snapshot', 0)".formatted(-1 - attemptIndex));
             Sql.execute(open, "COMMIT");
-            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).doesNotContain("running transactions"));
-            shard.execute("UPDATE doc SET id = id + 10000 WHERE id IN (2, 5999); DELETE FROM doc WHERE id = 6000");
+            waitUntil(() -> assertThat(queryStatus(shard, "state, load_progress")).matches("active.*|.*copying, .*"));
+            List<String> copyTransactions = shard.queryRows(COPY_TRANSACTIONS_QUERY);
+            shard.execute("UPDATE doc SET id = id + 10000 WHERE id %% 10000 IN (2, 5999); DELETE FROM doc WHERE id = %d"
+                    .formatted(5990 - attemptIndex));
             Sql.execute(open, "BEGIN; UPDATE doc SET n = n + 1 WHERE id = 3");
-            // A change of leader restarts the load, which then waits for this transaction instead of ending.
-            // load_progress is also null between two leaders, so only the state shows that the load has ended.
-            waitUntil(() -> assertThat(queryStatus(shard, "state, load_progress"))
-                    .matches("active.*|.*running transactions.*"));
-            if (queryStatus(shard, "state").equals("active")) {
-                assertEqualAfterLoad(shard, query);
+            overlapsCopy = !copyTransactions.isEmpty() && copyTransactions.equals(shard.queryRows(COPY_TRANSACTIONS_QUERY));
+            // A restarted load waits for the open transaction, so a load that ends is the one that was copying.
+            AtomicReference<String> status = new AtomicReference<>();
+            waitUntil(() -> {
+                status.set(queryStatus(shard, "state, load_progress"));
+                assertThat(status.get()).matches("active.*|.*running transactions.*");
+            });
+            if (status.get().startsWith("active")) {
+                assertEqualAfterLoad(shard, DOCUMENT_QUERY);
+            } else {
+                overlapsCopy = false;
             }
             Sql.execute(open, "COMMIT");
         }
-        assertEqualAfterLoad(shard, query);
-        assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
+        assertEqualAfterLoad(shard, DOCUMENT_QUERY);
+        return overlapsCopy;
     }
 
     @Test

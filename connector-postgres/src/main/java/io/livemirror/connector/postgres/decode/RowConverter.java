@@ -1,5 +1,7 @@
 package io.livemirror.connector.postgres.decode;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -48,6 +50,11 @@ public final class RowConverter {
 
     public TableSchema getSchema() {
         return schema;
+    }
+
+    /** Returns whether a replica identity of {@code identityColumns} makes the source report each change of the key. */
+    public boolean isKeyWithin(BitSet identityColumns) {
+        return IntStream.range(0, isKey.length).allMatch(index -> !isKey[index] || identityColumns.get(index));
     }
 
     public TextTuple createTuple() {

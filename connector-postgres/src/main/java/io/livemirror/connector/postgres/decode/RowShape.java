@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.decode;
 
+import java.util.BitSet;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -8,6 +9,8 @@ import java.util.List;
 
 /** The names and types of a table's columns, which is all that pgoutput's Relation message says about them. */
 public record RowShape(List<Column> columns) {
+    private static final int IDENTITY_FLAG = 1;
+
     /** A column's name and declared type. */
     public record Column(String name, int typeOid, int typeModifier) {}
 
@@ -17,14 +20,14 @@ public record RowShape(List<Column> columns) {
                 .toList());
     }
 
-    /** Reads the part of a Relation message that follows the OID. */
-    public static RowShape readRelation(ByteBuffer message) {
-        readString(message); // The schema, the name and the replica identity come from the catalog instead.
+    /** Reads the part of a Relation message that follows the OID, and marks its replica identity in {@code identityColumns}. */
+    public static RowShape readRelation(ByteBuffer message, BitSet identityColumns) {
+        readString(message); // The schema and the name come from the catalog instead.
         readString(message);
         message.get();
         List<Column> columns = new ArrayList<>();
         for (int count = message.getShort(); count > 0; count--) {
-            message.get();
+            identityColumns.set(columns.size(), (message.get() & IDENTITY_FLAG) != 0);
             columns.add(new Column(readString(message), message.getInt(), message.getInt()));
         }
         return new RowShape(columns);

@@ -47,7 +47,7 @@ public final class MappingStore {
                     SqlState.DATA_CORRUPTED, "the checksum of object " + formatKey(stateId) + " is wrong");
         }
         int formatVersion = MAPPER.readTree(content).path("formatVersion").asInt();
-        if (formatVersion != MappingState.FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > MappingState.FORMAT_VERSION) {
             throw LivemirrorException.createUnsupported(
                     "format version " + formatVersion + " of object " + formatKey(stateId));
         }

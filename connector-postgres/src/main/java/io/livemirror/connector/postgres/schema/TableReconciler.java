@@ -129,6 +129,11 @@ public final class TableReconciler {
         if (!previous.membership().equals(table.membership())) {
             reloadCause = "its publication changed";
         }
+        table.versions().forEach((name, version) -> {
+            if (!previous.versions().getOrDefault(name, version).equals(version)) {
+                reloadCause = "DDL replaced its " + name + ", so the stream may have omitted changes";
+            }
+        });
         boolean hasAlteredColumn = false;
         for (PublishedColumn column : table.columns()) {
             PublishedColumn old = previousColumns.get(column.number());
@@ -141,9 +146,9 @@ public final class TableReconciler {
         }
         Map<Long, Long> fileNodes = new HashMap<>(table.fileNodes());
         fileNodes.keySet().removeAll(emptyPartitionOids);
-        // Without an altered column, a plain table's new file comes from TRUNCATE, which is sent, or VACUUM FULL.
-        if (!fileNodes.equals(previous.fileNodes()) && (hasAlteredColumn || table.isPartitioned())) {
-            reloadCause = table.isPartitioned() ? "its partitions changed" : "ALTER TABLE rewrote it";
+        // Otherwise a plain table's new file comes from TRUNCATE, which is sent, or VACUUM FULL.
+        if (!fileNodes.equals(previous.fileNodes()) && (hasAlteredColumn || table.isPartitioned() || table.hasUnexplainedFile())) {
+            reloadCause = table.isPartitioned() ? "its partitions changed" : "it was rewritten";
         }
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import java.util.BitSet;
 import io.livemirror.connector.postgres.decode.ChangeDecoder;
 import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.RowShape;
@@ -29,6 +30,7 @@ final class StreamApplier {
     /** What the latest Relation message said about a table, and how its changes are handled at {@code revision}. */
     private static final class Relation {
         final RowShape shape;
+        final BitSet identityColumns = new BitSet();
         boolean isChecked;
         long revision = -1;
 
@@ -38,8 +40,8 @@ final class StreamApplier {
         @Nullable
         ChangeDecoder decoder;
 
-        Relation(RowShape shape) {
-            this.shape = shape;
+        Relation(ByteBuffer message) {
+            shape = RowShape.readRelation(message, identityColumns);
         }
     }
 
@@ -96,7 +98,7 @@ final class StreamApplier {
             case 'M' -> {
                 return applyLogicalMessage(message);
             }
-            case 'R' -> relations.put(message.getInt(), new Relation(RowShape.readRelation(message)));
+            case 'R' -> relations.put(message.getInt(), new Relation(message));
             case 'T' -> {
                 int count = message.getInt();
                 message.get();
@@ -161,7 +163,7 @@ final class StreamApplier {
 
     private void decodeChange(FollowedTable table, @Nullable ChangeDecoder decoder, byte type, ByteBuffer body) {
         if (decoder == null) {
-            tables.invalidateTable(table, "a change has columns that existed only between two readings of the catalog");
+            tables.invalidateTable(table, "a change has columns or a key that existed only between two readings of the catalog");
             return;
         }
         try {
@@ -178,7 +180,7 @@ final class StreamApplier {
                 : table.mapping.findConverter(relation.shape, table.schema);
         relation.revision = tables.getRevision();
         relation.table = table;
-        relation.decoder = converter == null ? null : new ChangeDecoder(converter);
+        relation.decoder = converter == null || !converter.isKeyWithin(relation.identityColumns) ? null : new ChangeDecoder(converter);
     }
 
     private static long checkTimestamp(long micros) {

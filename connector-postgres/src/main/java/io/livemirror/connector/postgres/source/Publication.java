@@ -42,17 +42,39 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 HAVING CASE WHEN p.pubviaroot THEN count(*) = 1 AND bool_and(root_oid = tree.oid) ELSE c.relkind = 'r' END)
             """;
 
+    /**
+     * Only a table that the publication does not name can become unlogged or leave with its schema. SET LOGGED replaces
+     * the TOAST table, which VACUUM FULL and TRUNCATE keep. Without a TOAST table, only TRUNCATE can be recognized: it
+     * numbers the files of the table and an index consecutively, whereas a rewrite creates two types in between.
+     */
     private static final String TABLES_QUERY = PUBLISHED_RELATIONS + """
             SELECT c.oid::int4, n.nspname, c.relname, c.relkind = 'p' AS is_partitioned, l.filter_oid::int8, c.relreplident,
                    NOT k.indimmediate AS is_deferrable, concat(p.oid, ':', p.row_version, ':', entries) AS membership, file_nodes,
                    ARRAY(SELECT a.attname::text FROM unnest(k.indkey) WITH ORDINALITY u (attnum, n)
                          JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = u.attnum
-                         WHERE u.n <= k.indnkeyatts ORDER BY u.n) AS key_names
+                         WHERE u.n <= k.indnkeyatts ORDER BY u.n) AS key_names,
+                   ARRAY(SELECT 'TOAST table:' || c.reltoastrelid WHERE c.reltoastrelid <> 0
+                         UNION ALL
+                         SELECT 'primary key:' || oid FROM pg_constraint
+                         WHERE conrelid = c.oid AND contype = 'p' AND c.relreplident <> 'i'
+                         UNION ALL
+                         SELECT 'schema:' || d.xmin FROM pg_depend d
+                         WHERE d.classid = 'pg_class'::regclass AND d.objid = c.oid AND d.objsubid = 0
+                           AND d.refclassid = 'pg_namespace'::regclass AND entries LIKE '/_%'
+                         UNION ALL
+                         SELECT 'parent table:' || i.xmin FROM pg_inherits i
+                         WHERE i.inhrelid = c.oid AND c.relispartition AND l.oid IS NULL) || partition_versions AS versions,
+                   c.relkind = 'r' AND c.reltoastrelid = 0 AND (l.entry IS NULL OR l.entry LIKE '/%') AND NOT EXISTS (
+                       SELECT FROM pg_index i JOIN pg_class f ON f.oid = i.indexrelid
+                       WHERE i.indrelid = c.oid AND f.relfilenode::int8 - c.relfilenode::int8 IN (1, 2)) AS has_unexplained_file
             FROM publication p CROSS JOIN published JOIN pg_class c ON c.oid = published.oid
             JOIN pg_namespace n ON n.oid = c.relnamespace
             LEFT JOIN listed l ON l.oid = c.oid
             LEFT JOIN (SELECT root_oid, array_agg(f.oid || ':' || f.relfilenode) AS file_nodes
-                       FROM tree JOIN pg_class f ON f.oid = tree.oid AND f.relkind = 'r' GROUP BY 1) leaves ON root_oid = c.oid
+                       FROM tree JOIN pg_class f ON f.oid = tree.oid AND f.relkind = 'r' GROUP BY 1) leaves ON leaves.root_oid = c.oid
+            LEFT JOIN (SELECT root_oid, array_agg('partition ' || i.inhrelid || ':' || i.xmin) AS partition_versions
+                       FROM tree JOIN pg_inherits i ON i.inhrelid = tree.oid AND tree.oid <> root_oid
+                       GROUP BY 1) partitions ON partitions.root_oid = c.oid
             LEFT JOIN pg_index k ON k.indrelid = c.oid
                  AND CASE c.relreplident WHEN 'i' THEN k.indisreplident ELSE k.indisprimary END
             ORDER BY 2, 3""";
@@ -73,7 +95,9 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
             SELECT attrelid::int4, attnum, attname, atttypid::int4, atttypmod, row_version, missing_value, base_oid::int4,
                    base_modifier,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
-                        WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels
+                        WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
+                   CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT 'enum value ' || e.oid || ':' || e.xmin FROM pg_enum e
+                        WHERE e.enumtypid IN (y.oid, y.typelem)) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
 
     /** Reads the publication in the connection's open REPEATABLE READ transaction. */
@@ -81,16 +105,19 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
         XidSnapshot snapshot = XidSnapshot.parse(connection.queryText("SELECT pg_current_snapshot()"));
         requireAllOperations(connection, name);
         Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();
+        Map<Integer, Map<String, String>> versionsByOid = new HashMap<>();
         connection.queryRows(
                 COLUMNS_QUERY,
-                row -> columnsByOid
-                        .computeIfAbsent(row.getInt("attrelid"), _ -> new ArrayList<>())
-                        .add(readColumn(row)),
+                row -> {
+                    int oid = row.getInt("attrelid");
+                    addVersions(row, versionsByOid.computeIfAbsent(oid, _ -> new HashMap<>()));
+                    return columnsByOid.computeIfAbsent(oid, _ -> new ArrayList<>()).add(readColumn(row));
+                },
                 name);
         return new Publication(
                 connection.queryRows(
                         TABLES_QUERY,
-                        row -> readTable(row, columnsByOid.getOrDefault(row.getInt("oid"), List.of())),
+                        row -> readTable(row, columnsByOid.getOrDefault(row.getInt("oid"), List.of()), versionsByOid.getOrDefault(row.getInt("oid"), new HashMap<>())),
                         name),
                 snapshot);
     }
@@ -143,7 +170,15 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
         return type.kind().isColumnKind() ? type : type.kind() == TypeKind.OID ? DataType.BIGINT : DataType.TEXT;
     }
 
-    private static PublishedTable readTable(ResultSet row, List<PublishedColumn> columns) throws SQLException {
+    private static void addVersions(ResultSet row, Map<String, String> versions) throws SQLException {
+        for (String entry : readTexts(row.getArray("versions"))) {
+            String[] parts = entry.split(":", 2);
+            versions.put(parts[0], parts[1]);
+        }
+    }
+
+    private static PublishedTable readTable(ResultSet row, List<PublishedColumn> columns, Map<String, String> versions) throws SQLException {
+        addVersions(row, versions);
         Map<Long, Long> fileNodes = new HashMap<>();
         for (String entry : readTexts(row.getArray("file_nodes"))) {
             String[] parts = entry.split(":", 2);
@@ -160,7 +195,9 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 findKeyProblem(row, keyNames, columns),
                 row.getLong("filter_oid"),
                 row.getString("membership"),
-                fileNodes);
+                fileNodes,
+ versions,
+ row.getBoolean("has_unexplained_file"));
     }
 
     private static @Nullable String findKeyProblem(ResultSet row, List<String> keyNames, List<PublishedColumn> columns)

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import java.util.Objects;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import java.sql.SQLException;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowFilterOid the {@code pg_publication_rel} row that has its row filter, or 0
  * @param membership identifies the catalog rows through which it is published
  * @param fileNodes by relation OID, of the table or of each leaf partition; a rewrite changes one
+ * @param versions by name, the identity of each catalog row that DDL replaces for good, even if later DDL undoes its effect
+ * @param hasUnexplainedFile whether its file may come from {@code SET LOGGED}, with no entry in {@code versions} to tell
  */
 public record PublishedTable(
         int oid,
@@ -27,7 +30,14 @@ public record PublishedTable(
         @Nullable String keyProblem,
         long rowFilterOid,
         String membership,
-        Map<Long, Long> fileNodes) {
+        Map<Long, Long> fileNodes,
+        Map<String, String> versions,
+        boolean hasUnexplainedFile) {
+    public PublishedTable {
+        // Version 1 of the stored state has no versions.
+        versions = Objects.requireNonNullElse(versions, Map.of());
+    }
+
     /** Returns the quoted, qualified name. */
     public String formatName() {
         return SourceConnection.quoteName(schemaName) + "." + SourceConnection.quoteName(name);
