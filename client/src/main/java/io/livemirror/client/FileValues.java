@@ -1,18 +1,25 @@
-package io.livemirror.client.jsonl;
+package io.livemirror.client;
 
+import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import java.util.regex.Pattern;
 
-/** Refuses dates in files that SQL would read month first, although their writer may have put the day first. */
-public final class DateSpellings {
+/** Converts the text values of change logs and CSV files. */
+public final class FileValues {
     private static final Pattern WITHOUT_LEADING_YEAR = Pattern.compile("\\s*\\d{1,2}[/. -]+\\d{1,2}[/. -]+\\d");
 
-    private DateSpellings() {}
+    private FileValues() {}
 
-    public static void requireUnambiguous(DataType type, String text) {
+    /** Like {@link ChangeRow#setText}, but refuses a date that SQL would read month first, as its writer may not have. */
+    public static void setText(ChangeRow row, int columnIndex, String text) {
+        requireUnambiguousDate(row.getSchema().columns().get(columnIndex).type(), text);
+        row.setText(columnIndex, text);
+    }
+
+    private static void requireUnambiguousDate(DataType type, String text) {
         boolean hasDate = type.kind() == TypeKind.DATE
                 || type.kind() == TypeKind.TIMESTAMP
                 || type.kind() == TypeKind.TIMESTAMPTZ;

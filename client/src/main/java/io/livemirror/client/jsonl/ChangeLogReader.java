@@ -24,6 +24,7 @@ public final class ChangeLogReader {
     private final ChangeBatchBuilder writer;
     private final Supplier<Description> tableSupplier;
     private final Map<String, RowParser> tables = new HashMap<>();
+    private final PlainRecordParser plainParser = new PlainRecordParser(this::findTable);
     private List<TableSchema> schemas = List.of();
     private long beginLineNumber;
     private long openTimestamp;
@@ -83,6 +84,10 @@ public final class ChangeLogReader {
     }
 
     private @Nullable ChangeRecord parseLine(LineReader line) throws IOException {
+        ChangeRecord plain = plainParser.parseLine(line);
+        if (plain != null) {
+            return plain;
+        }
         try {
             return ChangeRecord.parse(line, this::findTable);
         } catch (LivemirrorException e) {

@@ -43,8 +43,6 @@ final class ChangeRecord {
     boolean hasRow;
     private boolean hasSkippedObject;
 
-    private ChangeRecord() {}
-
     /** Parses the current line, or returns null if it is blank. */
     static @Nullable ChangeRecord parse(LineReader line, Function<String, RowParser> tables) throws IOException {
         ChangeRecord parsed = new ChangeRecord();
@@ -62,6 +60,10 @@ final class ChangeRecord {
         return new LivemirrorException(SqlState.INVALID_TEXT_REPRESENTATION, message);
     }
 
+    void setOperation(String name) {
+        operation = name.toLowerCase(Locale.ROOT);
+    }
+
     private boolean readFields(LineReader line, Function<String, RowParser> tables) throws IOException {
         try (JsonParser parser = JSON.createParser(line.getBuffer(), line.getStart(), line.getLength())) {
             if (parser.nextToken() == null) {
@@ -73,7 +75,7 @@ final class ChangeRecord {
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 parser.nextToken();
                 switch (name) {
-                    case "op" -> operation = readString(parser).toLowerCase(Locale.ROOT);
+                    case "op" -> setOperation(readString(parser));
                     case "table" -> readTable(tables.apply(readString(parser)));
                     case "sequence" -> sequence = readInteger(parser);
                     case "commit_timestamp" -> commitTimestamp = readTimestamp(parser);
@@ -136,9 +138,17 @@ final class ChangeRecord {
         if (!parser.hasToken(JsonToken.VALUE_STRING) || text.chars().allMatch(Character::isDigit)) {
             return readInteger(parser);
         }
-        if (text.indexOf('-') != "YYYY".length()) {
+        if (!startsWithYear(text)) {
             throw createWrongValue(parser, "an ISO 8601 timestamp or microseconds since 1970");
         }
+        return parseTimestamp(text);
+    }
+
+    static boolean startsWithYear(String text) {
+        return text.indexOf('-') == "YYYY".length();
+    }
+
+    static long parseTimestamp(String text) {
         return TextFormat.parseLong(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC);
     }
 

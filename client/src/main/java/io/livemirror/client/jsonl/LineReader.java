@@ -1,5 +1,8 @@
 package io.livemirror.client.jsonl;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
@@ -9,6 +12,8 @@ import java.util.Arrays;
 /** Splits a stream into lines of bytes without decoding or copying them. */
 final class LineReader {
     static final int MAX_LINE_BYTES = 128 << 20;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
     private final InputStream input;
     private final Runnable idleListener;
@@ -30,11 +35,10 @@ final class LineReader {
         lineNumber++;
         int scannedLength = 0;
         while (true) {
-            for (int index = nextStart + scannedLength; index < limit; index++) {
-                if (buffer[index] == '\n') {
-                    selectLine(index, index + 1);
-                    return true;
-                }
+            int newlineIndex = findNewline(nextStart + scannedLength);
+            if (newlineIndex < limit) {
+                selectLine(newlineIndex, newlineIndex + 1);
+                return true;
             }
             scannedLength = limit - nextStart;
             if (!fillBuffer()) {
@@ -58,6 +62,22 @@ final class LineReader {
 
     long getLineNumber() {
         return lineNumber;
+    }
+
+    /** Returns the index of the next line feed, or {@code limit}. It tests eight bytes at a time. */
+    private int findNewline(int start) {
+        int index = start;
+        for (; index + Long.BYTES <= limit; index += Long.BYTES) {
+            long differences = (long) LONGS.get(buffer, index) ^ ('\n' * LOW_BITS);
+            long zeroBytes = (differences - LOW_BITS) & ~differences & (0x80 * LOW_BITS);
+            if (zeroBytes != 0) {
+                return index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
+            }
+        }
+        while (index < limit && buffer[index] != '\n') {
+            index++;
+        }
+        return index;
     }
 
     private void selectLine(int end, int followingStart) {

@@ -2,6 +2,8 @@ package io.livemirror.client.jsonl;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.client.FileValues;
+import java.util.Arrays;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.livemirror.core.error.LivemirrorException;
@@ -27,12 +29,21 @@ final class RowParser {
     final ChangeRow row;
     private final TableSchema schema;
     private final Map<String, Integer> columnIndexes = new HashMap<>();
+    private final DataType[] types;
+
+    /** By the index of a column plus one, the name and the index of the column that last followed it in an object. */
+    private final byte[][] nextNames;
+
+    private final int[] nextColumnIndexes;
 
     /** A current name takes precedence over a former one. A dropped column has the index -1, and its values are ignored. */
     RowParser(TableSchema schema, Map<String, Integer> formerColumnIds) {
         this.schema = schema;
         key = new ChangeRow(schema);
         row = new ChangeRow(schema);
+        types = schema.columns().stream().map(ColumnSchema::type).toArray(DataType[]::new);
+        nextNames = new byte[types.length + 1][];
+        nextColumnIndexes = new int[types.length + 1];
         formerColumnIds.forEach((name, columnId) -> columnIndexes.put(name, schema.findColumnIndex(columnId)));
         for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
             columnIndexes.put(schema.columns().get(columnIndex).name().intern(), columnIndex);
@@ -41,6 +52,20 @@ final class RowParser {
 
     TableSchema getSchema() {
         return schema;
+    }
+
+    DataType getType(int columnIndex) {
+        return types[columnIndex];
+    }
+
+    /** Looks up a UTF-8 name. Objects tend to repeat their order, so it first tries the last successor of {@code previousIndex}. */
+    int findColumnIndex(byte[] data, int start, int end, int previousIndex) {
+        byte[] expectedName = nextNames[previousIndex + 1];
+        if (expectedName == null || !Arrays.equals(data, start, end, expectedName, 0, expectedName.length)) {
+            nextColumnIndexes[previousIndex + 1] = findColumnIndex(new String(data, start, end - start, UTF_8));
+            nextNames[previousIndex + 1] = Arrays.copyOfRange(data, start, end);
+        }
+        return nextColumnIndexes[previousIndex + 1];
     }
 
     /** Reads the object at the parser's current token into {@code target}. */
@@ -104,9 +129,13 @@ final class RowParser {
         }
         if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && kind.isInteger()) {
             // Some JSON writers spell every number with a fraction or an exponent, as in 7.0.
-            BigDecimal number = parser.getDecimalValue().stripTrailingZeros();
-            if (number.scale() <= 0 && number.scale() > -MAX_LONG_DIGIT_COUNT) {
-                return number.toPlainString();
+            try {
+                BigDecimal number = parser.getDecimalValue().stripTrailingZeros();
+                if (number.scale() <= 0 && number.scale() > -MAX_LONG_DIGIT_COUNT) {
+                    return number.toPlainString();
+                }
+            } catch (NumberFormatException | ArithmeticException _) {
+                throw createValueError(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, column, parser.getText(), "its exponent is out of range");
             }
         }
         String text = parser.getText();
@@ -126,10 +155,9 @@ final class RowParser {
         return false;
     }
 
-    private void setText(ChangeRow target, int columnIndex, String text) {
+    void setText(ChangeRow target, int columnIndex, String text) {
         try {
-            DateSpellings.requireUnambiguous(schema.columns().get(columnIndex).type(), text);
-            target.setText(columnIndex, text);
+            FileValues.setText(target, columnIndex, text);
         } catch (LivemirrorException e) {
             throw createValueError(e.getSqlState(), schema.columns().get(columnIndex), text, e.getMessage());
         }

@@ -30,7 +30,11 @@ class ChangeLogReaderTest {
             List.of(
                     new ColumnSchema(1, "id", DataType.INTEGER, false, null),
                     new ColumnSchema(2, "weight", DataType.NUMERIC, true, null),
-                    new ColumnSchema(3, "details", DataType.JSONB, true, null)),
+                    new ColumnSchema(3, "details", DataType.JSONB, true, null),
+ new ColumnSchema(4, "label", DataType.TEXT, true, null),
+ new ColumnSchema(5, "fragile", DataType.BOOLEAN, true, null),
+ new ColumnSchema(6, "sent_at", DataType.TIMESTAMPTZ, true, null),
+ new ColumnSchema(7, "volume", DataType.BIGINT, true, null)),
             List.of(1));
     private static final String CLEAN_LOG = """
             {"op":"begin","sequence":1,"commit_timestamp":1799229600000123}
@@ -94,6 +98,42 @@ class ChangeLogReaderTest {
             }
         }
         assertThat(refusedCount).isGreaterThan(10_000);
+    }
+
+    /** A leading tab is valid JSON that {@link PlainRecordParser} declines, so it selects the general parser. */
+    @Test
+    void plainLinesGiveWhatTheGeneralParserGives() throws IOException {
+        String log = """
+                {"op":"begin","sequence":1,"commit_timestamp":"2027-01-06T10:00:00.5Z"}
+                {"op":"insert","table":"parcel","row":{"id":-70,"weight":10.25,"label":"Zoë 1","fragile":true,"volume":null}}
+                {"op": "update", "table": "parcel", "key": {"id": 0}, "row": {"label": 1.50, "sent_at": "2027-01-06", "details": false}}
+                {"op":"insert","table":"parcel","row":{"volume":922337203685477580,"id":"214748364","label":null}}
+                {"op":"commit"}
+                {"op":"heartbeat","timestamp":1799229600900000}
+                """;
+        String alphabet = "\"\\{}[]:,.-+eE09 \t\r\0nulé";
+        Random random = new Random(4);
+        int acceptedCount = 0;
+        for (int iteration = 0; iteration < 30_000; iteration++) {
+            StringBuilder text = new StringBuilder(log);
+            for (int editCount = random.nextInt(3); editCount > 0; editCount--) {
+                int index = random.nextInt(text.length() - 1);
+                String replacement = random.nextInt(4) == 0 ? "" : String.valueOf(alphabet.charAt(random.nextInt(alphabet.length())));
+                text.replace(index, index + random.nextInt(2), replacement);
+            }
+            String actual = describeOutcome(" " + text.toString().replace("\n", "\n "));
+            assertThat(actual).as("%s", text).isEqualTo(describeOutcome("\t" + text.toString().replace("\n", "\n\t")));
+            acceptedCount += actual.startsWith("[") ? 1 : 0;
+        }
+        assertThat(acceptedCount).isBetween(11_000, 25_000);
+    }
+
+    private String describeOutcome(String log) throws IOException {
+        try {
+            return read(log).toString();
+        } catch (LivemirrorException e) {
+            return e.getMessage() + batches;
+        }
     }
 
     private List<String> read(String log) throws IOException {

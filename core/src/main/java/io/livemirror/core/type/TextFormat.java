@@ -2,6 +2,8 @@ package io.livemirror.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.util.UUID;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.ColumnVector;
@@ -12,7 +14,7 @@ import java.util.regex.Pattern;
 
 /** PostgreSQL's text input and output of every type. Input enforces the type's modifiers. */
 public final class TextFormat {
-    private static final Pattern UUID = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
+    private static final Pattern UUID_DIGITS = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
     private static final int MAX_QUOTED_LENGTH = 200;
 
     private TextFormat() {}
@@ -108,11 +110,24 @@ public final class TextFormat {
     }
 
     private static byte[] parseUuid(String text) {
+        if (isCanonicalUuid(text)) {
+            UUID uuid = UUID.fromString(text);
+            return ByteBuffer.allocate(2 * Long.BYTES).putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits()).array();
+        }
         String digits = text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
-        if (!UUID.matcher(digits).matches()) {
+        if (!UUID_DIGITS.matcher(digits).matches()) {
             throw createInvalidSyntax(TypeKind.UUID, text);
         }
         return HexFormat.of().parseHex(digits.replace("-", ""));
+    }
+
+    private static boolean isCanonicalUuid(String text) {
+        boolean isCanonical = text.length() == 36;
+        for (int index = 0; isCanonical && index < text.length(); index++) {
+            char character = text.charAt(index);
+            isCanonical = index == 8 || index == 13 || index == 18 || index == 23 ? character == '-' : HexFormat.isHexDigit(character);
+        }
+        return isCanonical;
     }
 
     static boolean isWhitespace(int character) {

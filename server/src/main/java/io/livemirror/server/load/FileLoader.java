@@ -1,5 +1,6 @@
 package io.livemirror.server.load;
 
+import io.livemirror.client.FileValues;
 import io.livemirror.client.SourceWriter;
 import io.livemirror.client.jsonl.DateSpellings;
 import io.livemirror.core.error.LivemirrorException;
@@ -147,9 +148,7 @@ public final class FileLoader {
             if (text == null) {
                 row.setNull(columnIndex);
             } else {
-                DateSpellings.requireUnambiguous(
-                        table.columns().get(columnIndex).type(), text);
-                row.setText(columnIndex, text);
+                FileValues.setText(row, columnIndex, text);
             }
         } catch (LivemirrorException exception) {
             throw addContext("column \"" + table.columns().get(columnIndex).name() + "\"", exception);
