@@ -1,10 +1,10 @@
 package io.livemirror.client;
 
-import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.protocol.change.ChangeRow;
 import java.util.regex.Pattern;
 
 /** Converts the text values of change logs and CSV files. */

@@ -1,12 +1,12 @@
 package io.livemirror.client.jsonl;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Splits a stream into lines of bytes without decoding or copying them. */
@@ -69,7 +69,7 @@ final class LineReader {
         int index = start;
         for (; index + Long.BYTES <= limit; index += Long.BYTES) {
             long differences = (long) LONGS.get(buffer, index) ^ ('\n' * LOW_BITS);
-            long zeroBytes = (differences - LOW_BITS) & ~differences & (0x80 * LOW_BITS);
+            long zeroBytes = (differences - LOW_BITS) & ~differences & (LOW_BITS << 7);
             if (zeroBytes != 0) {
                 return index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
             }

@@ -1,6 +1,5 @@
 package io.livemirror.client.jsonl;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;

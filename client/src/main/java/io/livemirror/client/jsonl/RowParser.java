@@ -2,10 +2,9 @@ package io.livemirror.client.jsonl;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.client.FileValues;
-import java.util.Arrays;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.livemirror.client.FileValues;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -16,6 +15,7 @@ import io.livemirror.core.type.ValueValidator;
 import io.livemirror.protocol.change.ChangeRow;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -135,7 +135,8 @@ final class RowParser {
                     return number.toPlainString();
                 }
             } catch (NumberFormatException | ArithmeticException _) {
-                throw createValueError(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, column, parser.getText(), "its exponent is out of range");
+                throw createValueError(
+                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, column, parser.getText(), "its exponent is out of range");
             }
         }
         String text = parser.getText();

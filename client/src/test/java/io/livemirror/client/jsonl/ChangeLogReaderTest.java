@@ -31,10 +31,10 @@ class ChangeLogReaderTest {
                     new ColumnSchema(1, "id", DataType.INTEGER, false, null),
                     new ColumnSchema(2, "weight", DataType.NUMERIC, true, null),
                     new ColumnSchema(3, "details", DataType.JSONB, true, null),
- new ColumnSchema(4, "label", DataType.TEXT, true, null),
- new ColumnSchema(5, "fragile", DataType.BOOLEAN, true, null),
- new ColumnSchema(6, "sent_at", DataType.TIMESTAMPTZ, true, null),
- new ColumnSchema(7, "volume", DataType.BIGINT, true, null)),
+                    new ColumnSchema(4, "label", DataType.TEXT, true, null),
+                    new ColumnSchema(5, "fragile", DataType.BOOLEAN, true, null),
+                    new ColumnSchema(6, "sent_at", DataType.TIMESTAMPTZ, true, null),
+                    new ColumnSchema(7, "volume", DataType.BIGINT, true, null)),
             List.of(1));
     private static final String CLEAN_LOG = """
             {"op":"begin","sequence":1,"commit_timestamp":1799229600000123}
@@ -118,11 +118,15 @@ class ChangeLogReaderTest {
             StringBuilder text = new StringBuilder(log);
             for (int editCount = random.nextInt(3); editCount > 0; editCount--) {
                 int index = random.nextInt(text.length() - 1);
-                String replacement = random.nextInt(4) == 0 ? "" : String.valueOf(alphabet.charAt(random.nextInt(alphabet.length())));
+                String replacement = random.nextInt(4) == 0
+                        ? ""
+                        : String.valueOf(alphabet.charAt(random.nextInt(alphabet.length())));
                 text.replace(index, index + random.nextInt(2), replacement);
             }
             String actual = describeOutcome(" " + text.toString().replace("\n", "\n "));
-            assertThat(actual).as("%s", text).isEqualTo(describeOutcome("\t" + text.toString().replace("\n", "\n\t")));
+            assertThat(actual)
+                    .as("%s", text)
+                    .isEqualTo(describeOutcome("\t" + text.toString().replace("\n", "\n\t")));
             acceptedCount += actual.startsWith("[") ? 1 : 0;
         }
         assertThat(acceptedCount).isBetween(11_000, 25_000);

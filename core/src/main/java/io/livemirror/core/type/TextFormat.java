@@ -2,14 +2,14 @@ package io.livemirror.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.util.UUID;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.ColumnVector;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** PostgreSQL's text input and output of every type. Input enforces the type's modifiers. */
@@ -112,7 +112,10 @@ public final class TextFormat {
     private static byte[] parseUuid(String text) {
         if (isCanonicalUuid(text)) {
             UUID uuid = UUID.fromString(text);
-            return ByteBuffer.allocate(2 * Long.BYTES).putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits()).array();
+            return ByteBuffer.allocate(2 * Long.BYTES)
+                    .putLong(uuid.getMostSignificantBits())
+                    .putLong(uuid.getLeastSignificantBits())
+                    .array();
         }
         String digits = text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
         if (!UUID_DIGITS.matcher(digits).matches()) {
@@ -125,7 +128,9 @@ public final class TextFormat {
         boolean isCanonical = text.length() == 36;
         for (int index = 0; isCanonical && index < text.length(); index++) {
             char character = text.charAt(index);
-            isCanonical = index == 8 || index == 13 || index == 18 || index == 23 ? character == '-' : HexFormat.isHexDigit(character);
+            isCanonical = (index == 8 || index == 13 || index == 18 || index == 23)
+                    ? character == '-'
+                    : HexFormat.isHexDigit(character);
         }
         return isCanonical;
     }

@@ -3,12 +3,12 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** DDL on the sources. A change that follows the DDL must never be visible with the rows from before it. */
 class SchemaChangeTest extends MirrorTestBase {
@@ -65,17 +65,18 @@ class SchemaChangeTest extends MirrorTestBase {
 
     /** Each script is one transaction, so no reading of the catalog sees its first DDL statement alone. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "ALTER TABLE item SET UNLOGGED; UPDATE item SET amount = -1; ALTER TABLE item SET LOGGED",
-        "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'; UPDATE item SET amount = -1; ALTER TYPE mood RENAME VALUE 'fine' TO 'ok'",
-        """
+    @ValueSource(
+            strings = {
+                "ALTER TABLE item SET UNLOGGED; UPDATE item SET amount = -1; ALTER TABLE item SET LOGGED",
+                "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'; UPDATE item SET amount = -1; ALTER TYPE mood RENAME VALUE 'fine' TO 'ok'",
+                """
         CREATE UNIQUE INDEX other_key ON item (amount, code); ALTER TABLE item ALTER amount SET NOT NULL;
         ALTER TABLE item REPLICA IDENTITY USING INDEX other_key; UPDATE item SET id = -2 WHERE id = 2;
         ALTER TABLE item REPLICA IDENTITY DEFAULT""",
-        """
+                """
         ALTER TABLE item REPLICA IDENTITY FULL, DROP CONSTRAINT item_pkey; INSERT INTO item VALUES (2, 'copy', -1);
         DELETE FROM item WHERE amount = -1; ALTER TABLE item ADD PRIMARY KEY (id)"""
-    })
+            })
     void ddlThatIsUndoneReloadsTheTable(String script) throws Exception {
         shard.execute(script + "; " + TOUCH_ROW);
         assertEqualAfterLoad(shard, "TABLE item");
@@ -85,7 +86,8 @@ class SchemaChangeTest extends MirrorTestBase {
     void unloggedChangesOfATableWithoutToastAreLoaded() throws Exception {
         shard.execute("CREATE TABLE narrow (id int PRIMARY KEY); INSERT INTO narrow VALUES (1)");
         waitUntilEqual(shard, "TABLE narrow");
-        shard.execute("ALTER TABLE narrow SET UNLOGGED; INSERT INTO narrow VALUES (2); ALTER TABLE narrow SET LOGGED; INSERT INTO narrow VALUES (3)");
+        shard.execute(
+                "ALTER TABLE narrow SET UNLOGGED; INSERT INTO narrow VALUES (2); ALTER TABLE narrow SET LOGGED; INSERT INTO narrow VALUES (3)");
         assertEqualAfterLoad(shard, "TABLE narrow");
         shard.execute("TRUNCATE narrow; INSERT INTO narrow VALUES (4)");
         assertEqualNow(shard, "TABLE narrow");

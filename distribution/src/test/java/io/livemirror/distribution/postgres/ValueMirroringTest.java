@@ -3,13 +3,13 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class ValueMirroringTest extends MirrorTestBase {
     /** About 100 kB that does not compress, so it is stored out of line. */
     private static final int MAX_ATTEMPT_COUNT = 5;
+
     private static final String DOCUMENT_QUERY = "SELECT id, md5(body), n FROM doc";
     private static final String COPY_TRANSACTIONS_QUERY =
             "SELECT pid, xact_start FROM pg_stat_activity WHERE datname = current_database() AND query LIKE 'COPY (%' AND backend_xmin IS NOT NULL";
@@ -130,7 +131,9 @@ class ValueMirroringTest extends MirrorTestBase {
         cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 2000)");
         assertEqualAfterLoad(shard, DOCUMENT_QUERY);
         for (int attemptIndex = 0; !changeRowsDuringReload(attemptIndex); attemptIndex++) {
-            assertThat(attemptIndex).as("attempts whose changes did not overlap a copy").isLessThan(MAX_ATTEMPT_COUNT);
+            assertThat(attemptIndex)
+                    .as("attempts whose changes did not overlap a copy")
+                    .isLessThan(MAX_ATTEMPT_COUNT);
         }
         assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
     }
@@ -149,12 +152,14 @@ class ValueMirroringTest extends MirrorTestBase {
                     .contains("running transactions"));
             shard.execute("INSERT INTO doc VALUES (%d, 'before the snapshot', 0)".formatted(-1 - attemptIndex));
             Sql.execute(open, "COMMIT");
-            waitUntil(() -> assertThat(queryStatus(shard, "state, load_progress")).matches("active.*|.*copying, .*"));
+            waitUntil(
+                    () -> assertThat(queryStatus(shard, "state, load_progress")).matches("active.*|.*copying, .*"));
             List<String> copyTransactions = shard.queryRows(COPY_TRANSACTIONS_QUERY);
             shard.execute("UPDATE doc SET id = id + 10000 WHERE id %% 10000 IN (2, 5999); DELETE FROM doc WHERE id = %d"
                     .formatted(5990 - attemptIndex));
             Sql.execute(open, "BEGIN; UPDATE doc SET n = n + 1 WHERE id = 3");
-            overlapsCopy = !copyTransactions.isEmpty() && copyTransactions.equals(shard.queryRows(COPY_TRANSACTIONS_QUERY));
+            overlapsCopy =
+                    !copyTransactions.isEmpty() && copyTransactions.equals(shard.queryRows(COPY_TRANSACTIONS_QUERY));
             // A restarted load waits for the open transaction, so a load that ends is the one that was copying.
             AtomicReference<String> status = new AtomicReference<>();
             waitUntil(() -> {

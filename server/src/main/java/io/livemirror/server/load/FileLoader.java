@@ -2,7 +2,6 @@ package io.livemirror.server.load;
 
 import io.livemirror.client.FileValues;
 import io.livemirror.client.SourceWriter;
-import io.livemirror.client.jsonl.DateSpellings;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;

@@ -61,7 +61,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> isExiting = true));
-        if (clusterOptions.basePort == null && FreePorts.isRangeFree(PREFERRED_BASE_PORT)) {
+        if (clusterOptions.basePort == null && FreePorts.reserveRange(PREFERRED_BASE_PORT)) {
             clusterOptions.basePort = PREFERRED_BASE_PORT;
         }
         int coreCount = Runtime.getRuntime().availableProcessors();

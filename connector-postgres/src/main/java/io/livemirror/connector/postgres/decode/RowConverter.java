@@ -1,7 +1,5 @@
 package io.livemirror.connector.postgres.decode;
 
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -12,6 +10,8 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.protocol.change.ChangeRow;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Converts the tuples of one shape to rows of a mirrored table. Immutable. */
 public final class RowConverter {

@@ -1,10 +1,10 @@
 package io.livemirror.connector.postgres.decode;
 
-import java.util.BitSet;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The names and types of a table's columns, which is all that pgoutput's Relation message says about them. */

@@ -147,7 +147,8 @@ public final class TableReconciler {
         Map<Long, Long> fileNodes = new HashMap<>(table.fileNodes());
         fileNodes.keySet().removeAll(emptyPartitionOids);
         // Otherwise a plain table's new file comes from TRUNCATE, which is sent, or VACUUM FULL.
-        if (!fileNodes.equals(previous.fileNodes()) && (hasAlteredColumn || table.isPartitioned() || table.hasUnexplainedFile())) {
+        if (!fileNodes.equals(previous.fileNodes())
+                && (hasAlteredColumn || table.isPartitioned() || table.hasUnexplainedFile())) {
             reloadCause = table.isPartitioned() ? "its partitions changed" : "it was rewritten";
         }
     }

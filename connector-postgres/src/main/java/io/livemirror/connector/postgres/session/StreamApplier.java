@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.session;
 
-import java.util.BitSet;
 import io.livemirror.connector.postgres.decode.ChangeDecoder;
 import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.RowShape;
@@ -13,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +163,8 @@ final class StreamApplier {
 
     private void decodeChange(FollowedTable table, @Nullable ChangeDecoder decoder, byte type, ByteBuffer body) {
         if (decoder == null) {
-            tables.invalidateTable(table, "a change has columns or a key that existed only between two readings of the catalog");
+            tables.invalidateTable(
+                    table, "a change has columns or a key that existed only between two readings of the catalog");
             return;
         }
         try {
@@ -180,7 +181,9 @@ final class StreamApplier {
                 : table.mapping.findConverter(relation.shape, table.schema);
         relation.revision = tables.getRevision();
         relation.table = table;
-        relation.decoder = converter == null || !converter.isKeyWithin(relation.identityColumns) ? null : new ChangeDecoder(converter);
+        relation.decoder = converter == null || !converter.isKeyWithin(relation.identityColumns)
+                ? null
+                : new ChangeDecoder(converter);
     }
 
     private static long checkTimestamp(long micros) {

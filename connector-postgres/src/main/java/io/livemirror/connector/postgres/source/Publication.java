@@ -111,13 +111,18 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 row -> {
                     int oid = row.getInt("attrelid");
                     addVersions(row, versionsByOid.computeIfAbsent(oid, _ -> new HashMap<>()));
-                    return columnsByOid.computeIfAbsent(oid, _ -> new ArrayList<>()).add(readColumn(row));
+                    return columnsByOid
+                            .computeIfAbsent(oid, _ -> new ArrayList<>())
+                            .add(readColumn(row));
                 },
                 name);
         return new Publication(
                 connection.queryRows(
                         TABLES_QUERY,
-                        row -> readTable(row, columnsByOid.getOrDefault(row.getInt("oid"), List.of()), versionsByOid.getOrDefault(row.getInt("oid"), new HashMap<>())),
+                        row -> readTable(
+                                row,
+                                columnsByOid.getOrDefault(row.getInt("oid"), List.of()),
+                                versionsByOid.getOrDefault(row.getInt("oid"), new HashMap<>())),
                         name),
                 snapshot);
     }
@@ -177,7 +182,8 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
         }
     }
 
-    private static PublishedTable readTable(ResultSet row, List<PublishedColumn> columns, Map<String, String> versions) throws SQLException {
+    private static PublishedTable readTable(ResultSet row, List<PublishedColumn> columns, Map<String, String> versions)
+            throws SQLException {
         addVersions(row, versions);
         Map<Long, Long> fileNodes = new HashMap<>();
         for (String entry : readTexts(row.getArray("file_nodes"))) {
@@ -196,8 +202,8 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 row.getLong("filter_oid"),
                 row.getString("membership"),
                 fileNodes,
- versions,
- row.getBoolean("has_unexplained_file"));
+                versions,
+                row.getBoolean("has_unexplained_file"));
     }
 
     private static @Nullable String findKeyProblem(ResultSet row, List<String> keyNames, List<PublishedColumn> columns)

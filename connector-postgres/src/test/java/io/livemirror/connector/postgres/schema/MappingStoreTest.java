@@ -29,7 +29,8 @@ class MappingStoreTest {
         MemoryObjectStore objects = new MemoryObjectStore();
         objects.putIfAbsent("postgres/7/%016x".formatted(stateId), MemorySegment.ofArray(content));
 
-        TableMapping mapping = new MappingStore(objects, 7).readState(stateId).tables().get("\"public\".\"orders\"");
+        TableMapping mapping =
+                new MappingStore(objects, 7).readState(stateId).tables().get("\"public\".\"orders\"");
 
         assertThat(mapping.isLoaded()).isTrue();
         assertThat(mapping.source().keyNames()).containsExactly("id");
