@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExportTest {
     private static TestCluster cluster;
@@ -70,6 +72,39 @@ class ExportTest {
         Path file = directory.resolve("typed.csv");
         export("--query", "SELECT id, n1, t, v FROM typed ORDER BY id", file).requireSuccess();
         assertThat(file).usingCharset(UTF_8).hasContent("id,n1,t,v\n1,-1.250,\"'=é,\n\",\"\"\n2,,,\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"series.parquet, read_parquet", "series.csv, read_csv"})
+    void resultOfManyChunksKeepsItsOrder(String fileName, String function) throws Exception {
+        Path file = directory.resolve(fileName);
+        export(
+                        "--query",
+                        "SELECT i, 'a\"' || i % 7 AS label FROM generate_series(1, 1500000) i ORDER BY i DESC; ",
+                        file)
+                .requireSuccess();
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+            assertThat(Sql.queryRows(duckDb, """
+                    SELECT count(*), count(*) FILTER (i + position = 1500001 AND label = 'a"' || (i %% 7))
+                    FROM (SELECT *, row_number() OVER () AS position FROM %s('%s'))""".formatted(function, file))).containsExactly("1500000|1500000");
+        }
+    }
+
+    @Test
+    void emptyResultGivesAFileWithItsColumns() throws Exception {
+        Path file = directory.resolve("empty.parquet");
+        export("--query", "SELECT id FROM typed WHERE id < 0 -- none", file).requireSuccess();
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+            assertThat(Sql.queryRows(duckDb, "SELECT count(id) FROM read_parquet('%s')".formatted(file)))
+                    .containsExactly("0");
+        }
+    }
+
+    @Test
+    void stalenessHintOfTheQueryApplies() throws Exception {
+        assertThat(export("--query", "SELECT /*+ max_staleness(50ms) */ id FROM typed", directory.resolve("stale.csv"))
+                        .requireFailure())
+                .contains("max_staleness", "shard");
     }
 
     @Test

@@ -46,7 +46,6 @@ final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, IOException {
         Properties properties = new Properties();
-        properties.setProperty("binaryTransfer", "false");
         properties.setProperty("ApplicationName", "livemirror export");
         try (Connection connection = server.connect(properties)) {
             Exporter exporter = new Exporter(connection, file, !keepsExactText);

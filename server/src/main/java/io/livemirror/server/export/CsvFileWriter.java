@@ -1,64 +1,108 @@
 package io.livemirror.server.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.pgwire.protocol.OutputBuffer;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Writes CSV with a header, in which NULL is an empty field and an empty string is {@code ""}, as COPY does. */
-final class CsvFileWriter implements RowFileWriter {
+final class CsvFileWriter implements BatchFileWriter {
     private static final String FORMULA_PREFIXES = "=+-@\t\r";
 
-    private final Writer output;
+    private final OutputStream output;
     private final List<Column> columns;
     private final boolean escapesFormulas;
-    private long escapedCount;
+    private final LongAdder escapedCount = new LongAdder();
 
     CsvFileWriter(Path file, List<Column> columns, boolean escapesFormulas) throws IOException {
-        output = Files.newBufferedWriter(file);
+        output = Files.newOutputStream(file);
         this.columns = columns;
         this.escapesFormulas = escapesFormulas;
-        writeFields(columns.stream().map(Column::name).toArray(String[]::new), true);
+        OutputBuffer header = new OutputBuffer();
+        for (int index = 0; index < columns.size(); index++) {
+            appendValue(header, columns.get(index).name().getBytes(UTF_8), true);
+            appendSeparator(header, index);
+        }
+        header.transferTo(output);
     }
 
     @Override
-    public void writeRow(@Nullable String[] values) throws IOException {
-        writeFields(values, false);
+    public EncodedChunk encodeChunk(List<Batch> batches) {
+        OutputBuffer text = new OutputBuffer();
+        for (Batch batch : batches) {
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                appendRow(text, batch, rowIndex);
+            }
+        }
+        return () -> text.transferTo(output);
     }
 
     @Override
     public void close() throws IOException {
         output.close();
-        if (escapedCount > 0) {
+        if (escapedCount.sum() > 0) {
             System.err.printf(
                     "%,d text values got a leading apostrophe, so that a spreadsheet does not run them as formulas. --exact-text omits it.%n",
-                    escapedCount);
+                    escapedCount.sum());
         }
     }
 
-    private void writeFields(@Nullable String[] values, boolean isHeader) throws IOException {
-        for (int index = 0; index < values.length; index++) {
-            String value = values[index];
-            if (value != null) {
-                output.write(
-                        quote(isHeader || columns.get(index).type().kind().isString() ? escapeFormula(value) : value));
+    private void appendRow(OutputBuffer text, Batch batch, int rowIndex) {
+        for (int index = 0; index < columns.size(); index++) {
+            ColumnVector vector = batch.columns()[index];
+            if (!vector.isNull(rowIndex)) {
+                DataType type = columns.get(index).type();
+                appendValue(
+                        text,
+                        TextFormat.format(type, vector, rowIndex, ZoneOffset.UTC),
+                        type.kind().isString());
             }
-            output.write(index == values.length - 1 ? '\n' : ',');
+            appendSeparator(text, index);
         }
     }
 
-    private String escapeFormula(String text) {
-        if (!escapesFormulas || text.isEmpty() || FORMULA_PREFIXES.indexOf(text.charAt(0)) < 0) {
-            return text;
-        }
-        escapedCount++;
-        return "'" + text;
+    private void appendSeparator(OutputBuffer text, int columnIndex) {
+        text.putByte(columnIndex == columns.size() - 1 ? '\n' : ',');
     }
 
-    private static String quote(String value) {
-        boolean needsQuotes = value.isEmpty() || value.chars().anyMatch(character -> "\",\r\n".indexOf(character) >= 0);
-        return needsQuotes ? '"' + value.replace("\"", "\"\"") + '"' : value;
+    private void appendValue(OutputBuffer text, byte[] value, boolean isString) {
+        boolean isQuoted = needsQuotes(value);
+        if (isQuoted) {
+            text.putByte('"');
+        }
+        if (escapesFormulas && isString && value.length > 0 && FORMULA_PREFIXES.indexOf(value[0]) >= 0) {
+            escapedCount.increment();
+            text.putByte('\'');
+        }
+        if (!isQuoted) {
+            text.putBytes(value);
+            return;
+        }
+        for (byte character : value) {
+            if (character == '"') {
+                text.putByte('"');
+            }
+            text.putByte(character);
+        }
+        text.putByte('"');
+    }
+
+    private static boolean needsQuotes(byte[] value) {
+        for (byte character : value) {
+            if (character == '"' || character == ',' || character == '\r' || character == '\n') {
+                return true;
+            }
+        }
+        return value.length == 0;
     }
 }

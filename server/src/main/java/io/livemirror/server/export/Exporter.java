@@ -2,9 +2,9 @@ package io.livemirror.server.export;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.server.export.RowFileWriter.Column;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.server.export.BatchFileWriter.Column;
+import io.livemirror.server.export.BatchFileWriter.EncodedChunk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,18 +14,24 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
-import org.postgresql.jdbc.PgResultSet;
+import org.postgresql.core.BaseStatement;
+import org.postgresql.core.QueryExecutor;
 
 /** Writes a table or a query, at one snapshot, to a file that appears only when it is complete. */
 public final class Exporter {
-    private static final int FETCH_ROW_COUNT = 20_000;
+    private static final int ENCODER_THREAD_COUNT =
+            Math.min(Runtime.getRuntime().availableProcessors(), 8);
 
     private final Connection connection;
     private final Path file;
@@ -74,48 +80,68 @@ public final class Exporter {
 
     private void exportRows(String query, ProgressBar progress) throws SQLException, IOException {
         Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
-        try (Statement statement = connection.createStatement()) {
-            statement.setEscapeProcessing(false);
-            statement.setFetchSize(FETCH_ROW_COUNT);
-            ResultSet rows = statement.executeQuery(query);
+        try {
+            List<String> names = describeColumnNames(query);
+            ChunkReader reader = new ChunkReader(connection.unwrap(PGConnection.class), query);
             String snapshot = connection.unwrap(PGConnection.class).getParameterStatus("snapshot_timestamp");
-            List<Column> columns = describeColumns(rows);
-            long rowCount = 0;
-            try (RowFileWriter writer = isParquet
-                    ? new ParquetRowWriter(
+            List<Column> columns = IntStream.range(0, names.size())
+                    .mapToObj(index ->
+                            new Column(names.get(index), reader.getTypes().get(index)))
+                    .toList();
+            try (BatchFileWriter writer = isParquet
+                    ? new ParquetBatchWriter(
                             partialFile,
                             columns,
                             snapshot == null ? Map.of() : Map.of("livemirror.snapshot_timestamp", snapshot))
                     : new CsvFileWriter(partialFile, columns, escapesFormulas)) {
-                @Nullable String[] values = new String[columns.size()];
-                while (rows.next()) {
-                    for (int index = 0; index < values.length; index++) {
-                        values[index] = rows.getString(index + 1);
-                    }
-                    writer.writeRow(values);
-                    progress.update(++rowCount);
-                }
-                progress.clear();
+                copyChunks(reader, writer, progress);
             }
             Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
             System.out.printf(
-                    "Wrote %,d rows to %s%s%n", rowCount, file, snapshot == null ? "" : " at snapshot " + snapshot);
+                    "Wrote %,d rows to %s%s%n",
+                    reader.getRowCount(), file, snapshot == null ? "" : " at snapshot " + snapshot);
         } finally {
             Files.deleteIfExists(partialFile);
         }
     }
 
-    private static List<Column> describeColumns(ResultSet rows) throws SQLException {
-        ResultSetMetaData metadata = rows.getMetaData();
-        List<Column> columns = new ArrayList<>();
-        for (int index = 1; index <= metadata.getColumnCount(); index++) {
-            int oid = rows.unwrap(PgResultSet.class).getColumnOID(index);
-            DataType type = Objects.requireNonNullElse(DataType.findByOid(oid, -1), DataType.TEXT);
-            if (type.kind() == TypeKind.NUMERIC && metadata.getPrecision(index) > 0) {
-                type = DataType.ofNumeric(metadata.getPrecision(index), metadata.getScale(index));
+    private static void copyChunks(ChunkReader reader, BatchFileWriter writer, ProgressBar progress)
+            throws SQLException, IOException {
+        Queue<CompletableFuture<EncodedChunk>> pendingChunks = new ArrayDeque<>();
+        try (ExecutorService encoders = Executors.newFixedThreadPool(ENCODER_THREAD_COUNT)) {
+            while (true) {
+                List<Batch> batches = reader.readChunk();
+                if (batches.isEmpty()) {
+                    break;
+                }
+                pendingChunks.add(CompletableFuture.supplyAsync(() -> writer.encodeChunk(batches), encoders));
+                if (pendingChunks.size() > ENCODER_THREAD_COUNT) {
+                    pendingChunks.remove().join().appendToFile();
+                }
+                progress.update(reader.getRowCount());
             }
-            columns.add(new Column(metadata.getColumnLabel(index), type));
+            for (CompletableFuture<EncodedChunk> chunk : pendingChunks) {
+                chunk.join().appendToFile();
+            }
+        } finally {
+            progress.clear();
         }
-        return columns;
+    }
+
+    /** COPY sends no names, so this describes the query without running it. */
+    private List<String> describeColumnNames(String query) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            if (!statement.unwrap(BaseStatement.class).executeWithFlags(query, QueryExecutor.QUERY_DESCRIBE_ONLY)) {
+                throw new LivemirrorException(
+                        SqlState.INVALID_PARAMETER_VALUE, "--query is not a statement that returns rows");
+            }
+            ResultSetMetaData metadata = statement.getResultSet().getMetaData();
+            List<String> names = new ArrayList<>();
+            for (int columnNumber = 1; columnNumber <= metadata.getColumnCount(); columnNumber++) {
+                names.add(metadata.getColumnLabel(columnNumber));
+            }
+            return names;
+        }
     }
 }

@@ -9,21 +9,33 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
-import java.math.BigDecimal;
+import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
-import java.util.function.BiConsumer;
+import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
 
-/** The Parquet type of a column, and how its text values are written. A type that Parquet cannot hold exactly is text. */
-record ParquetColumn(PrimitiveType parquetType, BiConsumer<RecordConsumer, String> writer) {
+/** The Parquet type of a column, and how its values are written. A type that Parquet cannot hold exactly is text. */
+record ParquetColumn(PrimitiveType parquetType, ValueWriter writer) {
+    @FunctionalInterface
+    interface ValueWriter {
+        void writeValue(ColumnWriter output, ColumnVector vector, int rowIndex);
+    }
+
+    /** The repetition level of every value of a flat schema, and the definition levels of an optional column. */
+    private static final int FLAT = 0;
+
+    private static final int ABSENT = 0;
+    private static final int PRESENT = 1;
     private static final int MAX_DECIMAL_PRECISION = 38;
     private static final int UUID_BYTES = 16;
 
@@ -32,57 +44,66 @@ record ParquetColumn(PrimitiveType parquetType, BiConsumer<RecordConsumer, Strin
             case BOOLEAN ->
                 new ParquetColumn(
                         Types.optional(PrimitiveTypeName.BOOLEAN).named(name),
-                        (output, text) -> output.addBoolean(parseLong(type, text) != 0));
-            case SMALLINT -> createInteger(name, type, LogicalTypeAnnotation.intType(Short.SIZE, true));
-            case INTEGER -> createInteger(name, type, LogicalTypeAnnotation.intType(Integer.SIZE, true));
+                        (output, vector, rowIndex) -> output.write(readLong(vector, rowIndex) != 0, FLAT, PRESENT));
+            case SMALLINT -> createInteger(name, LogicalTypeAnnotation.intType(Short.SIZE, true));
+            case INTEGER -> createInteger(name, LogicalTypeAnnotation.intType(Integer.SIZE, true));
             case BIGINT ->
                 new ParquetColumn(
-                        Types.optional(INT64).named(name), (output, text) -> output.addLong(Long.parseLong(text)));
+                        Types.optional(INT64).named(name),
+                        (output, vector, rowIndex) -> output.write(readLong(vector, rowIndex), FLAT, PRESENT));
             case REAL ->
                 new ParquetColumn(
                         Types.optional(PrimitiveTypeName.FLOAT).named(name),
-                        (output, text) -> output.addFloat(Float.parseFloat(text)));
+                        (output, vector, rowIndex) -> output.write(
+                                (float) Double.longBitsToDouble(readLong(vector, rowIndex)), FLAT, PRESENT));
             case DOUBLE ->
                 new ParquetColumn(
                         Types.optional(PrimitiveTypeName.DOUBLE).named(name),
-                        (output, text) -> output.addDouble(Double.parseDouble(text)));
+                        (output, vector, rowIndex) ->
+                                output.write(Double.longBitsToDouble(readLong(vector, rowIndex)), FLAT, PRESENT));
             case NUMERIC -> createNumeric(name, type);
             case DATE -> createDate(name);
-            case TIME -> createMicros(name, type, LogicalTypeAnnotation.timeType(false, MICROS));
+            case TIME -> createMicros(name, LogicalTypeAnnotation.timeType(false, MICROS));
             case TIMESTAMP, TIMESTAMPTZ ->
-                createMicros(
-                        name, type, LogicalTypeAnnotation.timestampType(type.kind() == TypeKind.TIMESTAMPTZ, MICROS));
+                createMicros(name, LogicalTypeAnnotation.timestampType(type.kind() == TypeKind.TIMESTAMPTZ, MICROS));
             case UUID ->
-                createBytes(
-                        Types.optional(FIXED_LEN_BYTE_ARRAY)
-                                .length(UUID_BYTES)
-                                .as(LogicalTypeAnnotation.uuidType())
-                                .named(name),
-                        type);
-            case BYTEA -> createBytes(Types.optional(BINARY).named(name), type);
-            case JSON, JSONB -> createText(name, LogicalTypeAnnotation.jsonType());
-            default -> createText(name, LogicalTypeAnnotation.stringType());
+                createBytes(Types.optional(FIXED_LEN_BYTE_ARRAY)
+                        .length(UUID_BYTES)
+                        .as(LogicalTypeAnnotation.uuidType())
+                        .named(name));
+            case BYTEA -> createBytes(Types.optional(BINARY).named(name));
+            case JSON, JSONB -> createText(name, type, LogicalTypeAnnotation.jsonType());
+            default -> createText(name, type, LogicalTypeAnnotation.stringType());
         };
     }
 
-    private static ParquetColumn createInteger(String name, DataType type, LogicalTypeAnnotation annotation) {
+    void writeValue(ColumnWriter output, ColumnVector vector, int rowIndex) {
+        if (vector.isNull(rowIndex)) {
+            output.writeNull(FLAT, ABSENT);
+        } else {
+            writer.writeValue(output, vector, rowIndex);
+        }
+    }
+
+    private static ParquetColumn createInteger(String name, LogicalTypeAnnotation annotation) {
         return new ParquetColumn(
                 Types.optional(INT32).as(annotation).named(name),
-                (output, text) -> output.addInteger((int) parseLong(type, text)));
+                (output, vector, rowIndex) -> output.write((int) readLong(vector, rowIndex), FLAT, PRESENT));
     }
 
     /** The infinities become the extreme values of equal magnitude, which is DuckDB's convention. */
     private static ParquetColumn createDate(String name) {
         return new ParquetColumn(
                 Types.optional(INT32).as(LogicalTypeAnnotation.dateType()).named(name),
-                (output, text) -> output.addInteger(
-                        Math.clamp(parseLong(DataType.DATE, text), -Integer.MAX_VALUE, Integer.MAX_VALUE)));
+                (output, vector, rowIndex) -> output.write(
+                        Math.clamp(readLong(vector, rowIndex), -Integer.MAX_VALUE, Integer.MAX_VALUE), FLAT, PRESENT));
     }
 
-    private static ParquetColumn createMicros(String name, DataType type, LogicalTypeAnnotation annotation) {
+    private static ParquetColumn createMicros(String name, LogicalTypeAnnotation annotation) {
         return new ParquetColumn(
                 Types.optional(INT64).as(annotation).named(name),
-                (output, text) -> output.addLong(Math.max(parseLong(type, text), -Long.MAX_VALUE)));
+                (output, vector, rowIndex) ->
+                        output.write(Math.max(readLong(vector, rowIndex), -Long.MAX_VALUE), FLAT, PRESENT));
     }
 
     private static ParquetColumn createNumeric(String name, DataType type) {
@@ -90,44 +111,59 @@ record ParquetColumn(PrimitiveType parquetType, BiConsumer<RecordConsumer, Strin
                 || type.precision() > MAX_DECIMAL_PRECISION
                 || type.scale() < 0
                 || type.scale() > type.precision()) {
-            return createText(name, LogicalTypeAnnotation.stringType());
+            return createText(name, type, LogicalTypeAnnotation.stringType());
         }
         LogicalTypeAnnotation annotation = LogicalTypeAnnotation.decimalType(type.scale(), type.precision());
         return type.precision() <= DataType.MAX_LONG_PRECISION
                 ? new ParquetColumn(
                         Types.optional(INT64).as(annotation).named(name),
-                        (output, text) ->
-                                output.addLong(parseUnscaled(name, type, text).longValueExact()))
+                        (output, vector, rowIndex) ->
+                                output.write(readShortUnscaled(name, type, vector, rowIndex), FLAT, PRESENT))
                 : new ParquetColumn(
                         Types.optional(BINARY).as(annotation).named(name),
-                        (output, text) -> output.addBinary(Binary.fromConstantByteArray(
-                                parseUnscaled(name, type, text).toByteArray())));
+                        (output, vector, rowIndex) -> output.write(
+                                Binary.fromConstantByteArray(readUnscaled(name, type, vector, rowIndex)
+                                        .toByteArray()),
+                                FLAT,
+                                PRESENT));
     }
 
-    private static ParquetColumn createBytes(PrimitiveType parquetType, DataType type) {
+    private static ParquetColumn createBytes(PrimitiveType parquetType) {
         return new ParquetColumn(
                 parquetType,
-                (output, text) -> output.addBinary(
-                        Binary.fromConstantByteArray(TextFormat.parseBytes(type, text, ZoneOffset.UTC))));
+                (output, vector, rowIndex) ->
+                        output.write(Binary.fromConstantByteArray(Values.copyBytes(vector, rowIndex)), FLAT, PRESENT));
     }
 
-    private static ParquetColumn createText(String name, LogicalTypeAnnotation annotation) {
+    private static ParquetColumn createText(String name, DataType type, LogicalTypeAnnotation annotation) {
         return new ParquetColumn(
                 Types.optional(BINARY).as(annotation).named(name),
-                (output, text) -> output.addBinary(Binary.fromString(text)));
+                (output, vector, rowIndex) -> output.write(
+                        Binary.fromConstantByteArray(TextFormat.format(type, vector, rowIndex, ZoneOffset.UTC)),
+                        FLAT,
+                        PRESENT));
     }
 
-    private static long parseLong(DataType type, String text) {
-        return TextFormat.parseLong(type, text, ZoneOffset.UTC);
+    private static long readLong(ColumnVector vector, int rowIndex) {
+        return ((LongVector) vector).values()[rowIndex];
     }
 
-    private static BigInteger parseUnscaled(String name, DataType type, String text) {
-        if (text.equals("NaN")) {
+    private static long readShortUnscaled(String name, DataType type, ColumnVector vector, int rowIndex) {
+        return vector instanceof LongVector longs
+                        && longs.scale() == type.scale()
+                        && longs.values()[rowIndex] != LongVector.NUMERIC_NAN
+                ? longs.values()[rowIndex]
+                : readUnscaled(name, type, vector, rowIndex).longValueExact();
+    }
+
+    private static BigInteger readUnscaled(String name, DataType type, ColumnVector vector, int rowIndex) {
+        Numeric value = (Numeric) Values.read(type, vector, rowIndex);
+        if (value.isNaN()) {
             throw new LivemirrorException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
                     "column \"%s\" holds NaN, which a Parquet decimal cannot; use --query and cast it to text or double precision"
                             .formatted(name));
         }
-        return new BigDecimal(text).setScale(type.scale()).unscaledValue();
+        return value.toBigDecimal().setScale(type.scale()).unscaledValue();
     }
 }

@@ -3,7 +3,6 @@ package io.livemirror.server.export;
 /** Shows the exported row count on standard error, if that is a terminal. */
 final class ProgressBar {
     private static final int WIDTH = 30;
-    private static final int UPDATE_ROW_COUNT = 1 << 15;
 
     private final long totalRowCount;
 
@@ -16,7 +15,7 @@ final class ProgressBar {
     }
 
     void update(long rowCount) {
-        if (!isVisible || rowCount % UPDATE_ROW_COUNT != 0) {
+        if (!isVisible) {
             return;
         }
         if (totalRowCount == 0) {
