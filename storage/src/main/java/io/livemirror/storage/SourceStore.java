@@ -92,6 +92,9 @@ public interface SourceStore extends AutoCloseable {
     /** Thread-safe. */
     List<TableStatistics> getTableStatistics();
 
+    /** Returns the size of all tables' data files, in constant time. Thread-safe. */
+    long getFileBytes();
+
     /** Stops background work. Open pins stay readable until they are closed. */
     @Override
     void close();

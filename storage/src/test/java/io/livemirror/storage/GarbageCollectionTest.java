@@ -4,8 +4,10 @@ import static io.livemirror.storage.fixture.ReplicaPair.BUFFER_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
+import io.livemirror.storage.fixture.TestSchemas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +42,23 @@ class GarbageCollectionTest extends ReplicaPairTest {
             }
         }
         pair.assertSnapshot(pair.getWatermark());
+    }
+
+    @Test
+    void visitsOneIdleTablePerRoundAndResumesAfterAChange() {
+        IntStream.range(100, 300).forEach(id -> source.defineTable(TestSchemas.createSchema(id, DataType.BIGINT)));
+        pair.finishDelayedWork();
+
+        for (int round = 0; round < 40; round++) {
+            pair.clock.advanceTime(Duration.ofSeconds(1));
+            assertThat(pair.uploader.getStore().doWork())
+                    .as("a second step is due")
+                    .isFalse();
+        }
+        pair.insertKeys(IntStream.range(0, BUFFER_ROW_COUNT));
+        pair.finishDelayedWork();
+
+        assertThat(pair.follower.getStatistics(TABLE_ID).fileCount()).isEqualTo(1);
     }
 
     @Test
@@ -99,6 +118,7 @@ class GarbageCollectionTest extends ReplicaPairTest {
 
         TableStatistics statistics = pair.uploader.getStatistics(TABLE_ID);
         assertThat(statistics.rewriteCount()).isPositive();
+        assertThat(pair.uploader.getStore().getFileBytes()).isEqualTo(statistics.fileBytes());
         assertThat(statistics.deadRowCount()).isLessThan(ROW_COUNT / 2);
         assertThat(pair.objectStore.listKeys(".flush").size()
                         + pair.objectStore.listKeys(".rewrite").size())

@@ -18,6 +18,7 @@ import io.livemirror.storage.fixture.SnapshotReader;
 import io.livemirror.storage.fixture.TestSchemas;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,24 @@ class ReplayTest extends ReplicaPairTest {
 
         assertThat(pair.readRows(timestamp)).containsExactly("2|second|7.5");
         assertThat(pair.uploader.getStore().getAnomalyCount()).isZero();
+    }
+
+    @Test
+    void completesPartialUpdatesFromFilesBuffersAndTheirOwnSlice() {
+        int rowCount = 3 * ReplicaPair.BUFFER_ROW_COUNT + 100;
+        pair.insertKeys(IntStream.range(0, rowCount));
+        pair.finishDelayedWork();
+        Random random = new Random(1);
+
+        long timestamp = pair.commitChanges(() -> {
+            for (int index = 0; index < 2000; index++) {
+                int key = random.nextInt(random.nextBoolean() ? 20 : rowCount);
+                Map<Integer, String> row = Map.of(1, Integer.toString(key), 2 + index % 2, Integer.toString(index));
+                source.updateRow(TABLE_ID, createKey(key), row);
+            }
+        });
+
+        pair.assertSnapshot(timestamp);
     }
 
     @Test

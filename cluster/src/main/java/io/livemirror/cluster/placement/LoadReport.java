@@ -3,7 +3,6 @@ package io.livemirror.cluster.placement;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.storage.SourceStore;
-import io.livemirror.storage.TableStatistics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +24,7 @@ public record LoadReport(long catalogVersion, boolean ready, List<SourceLoad> so
         for (SourceStatus status : host.getLocalSourceStatuses()) {
             SourceStore store = host.findStore(status.sourceId());
             if (store != null) {
-                long fileBytes = store.getTableStatistics().stream()
-                        .mapToLong(TableStatistics::fileBytes)
-                        .sum();
-                sources.add(new SourceLoad(status.sourceId(), status.savedSequence(), fileBytes));
+                sources.add(new SourceLoad(status.sourceId(), status.savedSequence(), store.getFileBytes()));
             }
         }
         return new LoadReport(catalogVersion, host.isReady(), sources);

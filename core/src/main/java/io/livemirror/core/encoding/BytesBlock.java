@@ -138,6 +138,11 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
         }
     }
 
+    /** Returns a meaningless value that depends on the cache lines of a row's offset and of its first byte. */
+    long touchValue(int rowIndex) {
+        return data.get(Layouts.BYTE, getPrefixOffset() + prefixLength + getSuffixStart(rowIndex));
+    }
+
     private long getPrefixOffset() {
         return NullBitmaps.computeByteSize(rowCount, statistics) + (long) (rowCount + 1) * width;
     }

@@ -60,6 +60,11 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         gatherNulls(rowIndexes, from, to, target, offset);
     }
 
+    /** Returns a meaningless value that depends on the cache line of a row's value. */
+    long touchValue(int rowIndex) {
+        return width == 0 ? 0 : data.get(Layouts.BYTE, getValueOffset() + (long) rowIndex * width);
+    }
+
     void gatherNulls(int[] rowIndexes, int from, int to, VectorBuffer target, int offset) {
         if (statistics.hasNulls()) {
             NullBitmaps.gatherNulls(data, rowIndexes, from, to, target.getMutableNulls(), offset);

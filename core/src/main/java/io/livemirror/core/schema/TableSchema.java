@@ -20,6 +20,13 @@ public record TableSchema(
 
     /** Returns the index of the column with {@code columnId}, or -1. */
     public int findColumnIndex(int columnId) {
+        // Ids are consecutive until a column is dropped.
+        int likelyIndex = columns.isEmpty() ? -1 : columnId - columns.getFirst().id();
+        if (likelyIndex >= 0
+                && likelyIndex < columns.size()
+                && columns.get(likelyIndex).id() == columnId) {
+            return likelyIndex;
+        }
         for (int index = 0; index < columns.size(); index++) {
             if (columns.get(index).id() == columnId) {
                 return index;

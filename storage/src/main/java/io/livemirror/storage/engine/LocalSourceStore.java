@@ -151,6 +151,11 @@ final class LocalSourceStore implements SourceStore {
     }
 
     @Override
+    public long getFileBytes() {
+        return tables.getFileBytes();
+    }
+
+    @Override
     public void close() {
         tables.closeTables();
         scheduler.close();

@@ -10,6 +10,9 @@ import java.util.Arrays;
  * For one thread.
  */
 public final class RunProber {
+    /** A range of this many entries is in about two cache lines. */
+    private static final int MAX_SEARCHED_ENTRY_COUNT = 16;
+
     /** For each candidate, the index of its run above the index of its partition. */
     private long[] partitionIds = new long[64];
 
@@ -18,7 +21,11 @@ public final class RunProber {
     private long[] addresses = new long[128];
 
     private long[] values = new long[128];
+    /** For each candidate, the end of its bucket above the start of the range that has its first entry, if any. */
     private int[] bucketBounds = new int[64];
+
+    private int[] rangeLengths = new int[64];
+    private int[] longRangeIndexes = new int[64];
     private int[] selected = {};
     private int[] partitionIndexes = {};
     /** By code index. */
@@ -43,6 +50,7 @@ public final class RunProber {
         }
         applyFilters();
         readBucketBounds(runs, codes);
+        narrowBuckets(runs, codes);
         loadBuckets(runs);
         collectMatches(runs, codes, matches);
     }
@@ -95,6 +103,8 @@ public final class RunProber {
             addresses = Arrays.copyOf(addresses, 2 * capacity);
             values = new long[2 * capacity];
             bucketBounds = new int[capacity];
+            rangeLengths = new int[capacity];
+            longRangeIndexes = new int[capacity];
         }
         partitionIds[candidateCount] = partitionId;
         codeIndexes[candidateCount] = codeIndex;
@@ -129,14 +139,54 @@ public final class RunProber {
         CacheLines.loadAddresses(addresses, candidateCount, values);
     }
 
-    /** Loads both ends of each bucket, which are often in different cache lines. */
-    private void loadBuckets(IndexRun[] runs) {
+    /** Skewed keys fill some buckets with thousands of entries, so the searches of those advance together. */
+    private void narrowBuckets(IndexRun[] runs, long[] codes) {
         for (int index = 0; index < candidateCount; index++) {
             int bounds = (int) values[index];
-            RunPartition partition = getPartition(runs, index);
             bucketBounds[index] = bounds;
-            addresses[2 * index] = partition.getEntryAddress(bounds & 0xFFFF);
-            addresses[2 * index + 1] = partition.getEntryAddress(bounds >>> Short.SIZE);
+            rangeLengths[index] = (bounds >>> Short.SIZE) - (bounds & 0xFFFF);
+            longRangeIndexes[index] = index;
+        }
+        for (int count = selectLongRanges(candidateCount); count > 0; count = selectLongRanges(count)) {
+            for (int position = 0; position < count; position++) {
+                int index = longRangeIndexes[position];
+                addresses[position] = getPartition(runs, index).getEntryAddress(getMiddleEntryIndex(index));
+            }
+            CacheLines.loadAddresses(addresses, count, values);
+            for (int position = 0; position < count; position++) {
+                int index = longRangeIndexes[position];
+                RunPartition partition = getPartition(runs, index);
+                long difference = partition.readCodeOffset(getMiddleEntryIndex(index))
+                        - partition.getCodeOffset(codes[codeIndexes[index]]);
+                int half = rangeLengths[index] >>> 1;
+                bucketBounds[index] += half & (int) (difference >> 63);
+                rangeLengths[index] -= half;
+            }
+        }
+    }
+
+    private int getMiddleEntryIndex(int candidateIndex) {
+        return (bucketBounds[candidateIndex] & 0xFFFF) + (rangeLengths[candidateIndex] >>> 1) - 1;
+    }
+
+    /** Keeps those of the first {@code count} of {@code longRangeIndexes} that are still long, and returns how many. */
+    private int selectLongRanges(int count) {
+        int keptCount = 0;
+        for (int position = 0; position < count; position++) {
+            int index = longRangeIndexes[position];
+            longRangeIndexes[keptCount] = index;
+            keptCount += (MAX_SEARCHED_ENTRY_COUNT - rangeLengths[index]) >>> 31;
+        }
+        return keptCount;
+    }
+
+    /** Loads both ends of each range, which are often in different cache lines. */
+    private void loadBuckets(IndexRun[] runs) {
+        for (int index = 0; index < candidateCount; index++) {
+            RunPartition partition = getPartition(runs, index);
+            int start = bucketBounds[index] & 0xFFFF;
+            addresses[2 * index] = partition.getEntryAddress(start);
+            addresses[2 * index + 1] = partition.getEntryAddress(start + rangeLengths[index]);
         }
         CacheLines.loadAddresses(addresses, 2 * candidateCount, values);
     }
@@ -145,8 +195,9 @@ public final class RunProber {
         for (int index = 0; index < candidateCount; index++) {
             RunPartition partition = getPartition(runs, index);
             long codeOffset = partition.getCodeOffset(codes[codeIndexes[index]]);
+            int start = bucketBounds[index] & 0xFFFF;
             int end = bucketBounds[index] >>> Short.SIZE;
-            for (int entryIndex = partition.findFirstEntry(bucketBounds[index] & 0xFFFF, end, codeOffset);
+            for (int entryIndex = partition.findFirstEntry(start, start + rangeLengths[index], codeOffset);
                     entryIndex < end && partition.readCodeOffset(entryIndex) == codeOffset;
                     entryIndex++) {
                 matches.addPair(codeIndexes[index], partition.readRowId(entryIndex));

@@ -8,21 +8,31 @@ import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Visits the tables of one store on the replay thread, one per step, to collect garbage and to start jobs. */
+/**
+ * Visits the tables of one store on the replay thread, one per step, to collect garbage and to start jobs. A round visits
+ * the tables with recent changes or jobs and one other, so its cost does not grow with the number of idle tables.
+ */
 public final class MaintenanceScheduler {
-    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-    private static final long PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    /** A table without changes or jobs for this long is visited only in every 32nd round, unless memory is short. */
+    /** A visit takes several cache misses for each row group. */
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long MEDIUM_PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    private static final long HIGH_PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A table without changes or jobs for this long is idle. */
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final int IDLE_ROUND_INTERVAL = 32;
+    /** An idle table that still has history or postponed jobs is visited once in this many rounds. */
+    private static final int IDLE_ROUND_INTERVAL = 12;
+
     /** Most pins end sooner than this, so their write buffers are not worth spilling while memory is plentiful. */
     private static final long PINNED_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(15);
     /** A source spills its history only if it has this fraction of the node's, so that idle ones write no tiny files. */
@@ -32,6 +42,9 @@ public final class MaintenanceScheduler {
     private final SourceContext source;
     private final SourceTables tables;
     private final Map<TableStore, TableEntry> entries = new LinkedHashMap<>();
+    /** The tables that are not idle, or still have history or postponed jobs. */
+    private final Set<TableEntry> watchedEntries = new LinkedHashSet<>();
+
     private final SequencedSet<TableEntry> dueEntries = new LinkedHashSet<>();
     private final JobSlot historySpillSlot;
     private final JobSlot bufferSpillSlot;
@@ -51,8 +64,13 @@ public final class MaintenanceScheduler {
             maintenance = new TableMaintenance(context, table, this::requestVisit);
         }
 
+        boolean hasRemainingWork() {
+            return historyBytes > 0 || maintenance.hasPostponedJobs();
+        }
+
         void requestVisit() {
             lastActiveNanos = source.clock().getMonotonicNanos();
+            watchedEntries.add(this);
             dueEntries.add(this);
         }
     }
@@ -89,9 +107,11 @@ public final class MaintenanceScheduler {
     /** Does one bounded step, and returns whether more is due. */
     public boolean doStep(boolean isCheckpointWaiting) {
         long nowNanos = source.clock().getMonotonicNanos();
-        long intervalNanos = source.budget().getPressure().isAtLeast(Pressure.HIGH)
-                ? PRESSURE_ROUND_INTERVAL_NANOS
-                : ROUND_INTERVAL_NANOS;
+        long intervalNanos = switch (source.budget().getPressure()) {
+            case LOW -> ROUND_INTERVAL_NANOS;
+            case MEDIUM -> MEDIUM_PRESSURE_ROUND_INTERVAL_NANOS;
+            case HIGH, EXHAUSTED -> HIGH_PRESSURE_ROUND_INTERVAL_NANOS;
+        };
         if (nowNanos - lastRoundNanos >= intervalNanos) {
             lastRoundNanos = nowNanos;
             startRound(nowNanos);
@@ -112,18 +132,17 @@ public final class MaintenanceScheduler {
     }
 
     private void startRound(long nowNanos) {
-        entries.keySet().removeIf(TableStore::isClosed);
-        boolean visitsAll = ++roundCount % IDLE_ROUND_INTERVAL == 0
-                || source.budget().getPressure().isAtLeast(Pressure.HIGH);
+        roundCount++;
+        tables.drainChangedTables(this::recordChange);
+        queueWatchedTables(nowNanos);
+        List<TableStore> allTables = tables.getTables();
+        if (source.budget().getPressure().isAtLeast(Pressure.HIGH)) {
+            allTables.forEach(table -> dueEntries.add(getEntry(table)));
+        } else if (!allTables.isEmpty()) {
+            dueEntries.add(getEntry(allTables.get((int) (roundCount % allTables.size()))));
+        }
         long historyBytes = 0;
-        for (TableStore table : tables.getTables()) {
-            TableEntry entry = getEntry(table);
-            if (table.pollChanged()) {
-                entry.lastActiveNanos = nowNanos;
-            }
-            if (visitsAll || nowNanos - entry.lastActiveNanos < IDLE_NANOS) {
-                dueEntries.add(entry);
-            }
+        for (TableEntry entry : watchedEntries) {
             historyBytes += entry.historyBytes;
         }
         source.snapshots().releaseUnpinnedParts();
@@ -135,6 +154,26 @@ public final class MaintenanceScheduler {
         }
         accountHistory(historyBytes);
         startHistorySpill(nowNanos);
+    }
+
+    private void recordChange(TableStore table) {
+        if (table.isClosed()) {
+            watchedEntries.remove(entries.remove(table));
+        } else {
+            getEntry(table).requestVisit();
+        }
+    }
+
+    private void queueWatchedTables(long nowNanos) {
+        for (Iterator<TableEntry> iterator = watchedEntries.iterator(); iterator.hasNext(); ) {
+            TableEntry entry = iterator.next();
+            boolean isIdle = nowNanos - entry.lastActiveNanos >= IDLE_NANOS;
+            if (entry.table.isClosed() || (isIdle && !entry.hasRemainingWork())) {
+                iterator.remove();
+            } else if (!isIdle || roundCount % IDLE_ROUND_INTERVAL == 0) {
+                dueEntries.add(entry);
+            }
+        }
     }
 
     private void visitTable(TableEntry entry, long nowNanos, boolean isCheckpointWaiting) {
@@ -150,6 +189,9 @@ public final class MaintenanceScheduler {
         }
         if (entry.maintenance.startJobs(nowNanos, isCheckpointWaiting) || collector.isExhausted()) {
             dueEntries.add(entry);
+        }
+        if (entry.hasRemainingWork()) {
+            watchedEntries.add(entry);
         }
     }
 

@@ -39,6 +39,7 @@ final class TableMaintenance {
     private final JobSlot localIndexSlot;
     private final JobSlot indexMergeSlot;
     private boolean hasWaitingBuffers;
+    private boolean lacksRewritePermit;
     private long waitingSinceNanos;
     private long nextRewritePlanningNanos;
 
@@ -66,6 +67,11 @@ final class TableMaintenance {
         return !adoptions.isEmpty();
     }
 
+    /** Returns whether a job waits for time to pass, for the horizon or for a permit. */
+    boolean hasPostponedJobs() {
+        return hasWaitingBuffers || lacksRewritePermit || hasAdoptions();
+    }
+
     /**
      * Returns whether a job is replacing row groups that a checkpoint would flush, or is adopting an object. That object
      * would be garbage by a checkpoint cut now, and referenced by the next one.
@@ -78,6 +84,7 @@ final class TableMaintenance {
     boolean startJobs(long nowNanos, boolean isCheckpointWaiting) {
         Pressure pressure = source.budget().getPressure();
         UploadTerm term = context.role().findActiveTerm();
+        lacksRewritePermit = false;
         if (context.role().getTermNumber() != 0) {
             adoptions.clear();
         }
@@ -191,7 +198,7 @@ final class TableMaintenance {
                 .sum();
         List<IndexRun> runs = IndexPlanner.planMerge(
                 table.getVersion(), undeletedRowCount, configuration.indexRunRowCount(), context.role());
-        if (!runs.isEmpty() && context.rewritePermits().tryAcquire()) {
+        if (!runs.isEmpty() && tryAcquireRewritePermit()) {
             indexMergeSlot.submitRewrite(IndexRunTask.createMerge(source, table, runs, destination));
         }
     }
@@ -199,7 +206,8 @@ final class TableMaintenance {
     private void startRewrite(UploadTerm term, long nowNanos) {
         if (!rewriteSlot.isReady(nowNanos)
                 || nowNanos - nextRewritePlanningNanos < 0
-                || !context.rewritePermits().tryAcquire()) {
+                || table.getGroups().isEmpty()
+                || !tryAcquireRewritePermit()) {
             return;
         }
         List<RowGroup> files =
@@ -210,5 +218,11 @@ final class TableMaintenance {
         } else {
             rewriteSlot.submitRewrite(new FileWriteTask(source, table, files, context.role(), term));
         }
+    }
+
+    private boolean tryAcquireRewritePermit() {
+        boolean isAcquired = context.rewritePermits().tryAcquire();
+        lacksRewritePermit |= !isAcquired;
+        return isAcquired;
     }
 }

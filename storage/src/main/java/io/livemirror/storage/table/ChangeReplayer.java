@@ -26,7 +26,6 @@ final class ChangeReplayer {
 
     /** Returns the number of anomalies. */
     int applyChanges(TableStore table, TableChanges changes, long[] timestamps) {
-        table.markChanged();
         TableReplay replay = new TableReplay(table, changes, timestamps);
         int changeIndex = 0;
         while (changeIndex < changes.getChangeCount()) {
@@ -215,8 +214,10 @@ final class ChangeReplayer {
             int[] offsets = new int[vectors.length];
             Arrays.fill(offsets, probes.getRowStart());
             if (changes.omitted() != null) {
-                vectors = new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId)
-                        .completeColumns(offsets);
+                try (var merger =
+                        new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId)) {
+                    vectors = merger.completeColumns(offsets);
+                }
             }
             WriteBuffer buffer =
                     (WriteBuffer) Objects.requireNonNull(activeGroup).getData();

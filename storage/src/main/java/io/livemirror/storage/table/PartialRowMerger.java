@@ -1,19 +1,87 @@
 package io.livemirror.storage.table;
 
+import io.livemirror.core.encoding.ScatteredGather;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /**
- * Fills the values that the updates of one slice omit from the rows that they replace.
- *
- * @param replacedProbeIndexes for each row of the slice, the probe whose location in {@code locator} is the replaced row
+ * Fills the values that the updates of one slice omit from the rows that they replace. It orders those rows once, and
+ * then reads each column of each row group in one batch.
  */
-record PartialRowMerger(
-        TableChanges changes, KeyProbes probes, RowLocator locator, int[] replacedProbeIndexes, long sliceFirstRowId) {
+final class PartialRowMerger implements AutoCloseable {
+    private static final int NO_OFFSET = -1;
+
+    private final TableChanges changes;
+    private final int rowStart;
+    private final int rowCount;
+    /** For each row of the slice, the offset of the earlier row of the slice that it replaces, if any. */
+    private final int[] replacedOffsets;
+    /** The offsets of the rows that replace a stored row, ordered by the id of that row, and its index. */
+    private final int[] orderedOffsets;
+
+    private final int[] storedRowIndexes;
+    private final List<StoredRows> storedRanges = new ArrayList<>();
+    private final int[] gatheredRowIndexes;
+    private final int[] valueIndexes;
+    private final ScatteredGather gather;
+
+    /** The elements of {@code orderedOffsets} whose replaced rows are in {@code data}. */
+    private record StoredRows(RowData data, int start, int end) {}
+
+    /** {@code replacedProbeIndexes} has, for each row of the slice, the probe of {@code locator} for the replaced row. */
+    PartialRowMerger(
+            TableChanges changes,
+            KeyProbes probes,
+            RowLocator locator,
+            int[] replacedProbeIndexes,
+            long sliceFirstRowId) {
+        this.changes = changes;
+        rowStart = probes.getRowStart();
+        rowCount = probes.getRowCount();
+        replacedOffsets = new int[rowCount];
+        orderedOffsets = new int[rowCount];
+        storedRowIndexes = new int[rowCount];
+        gatheredRowIndexes = new int[rowCount];
+        valueIndexes = new int[rowCount];
+        gather = new ScatteredGather(rowCount);
+        PairArray offsetsByRowId = new PairArray(rowCount);
+        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
+            int probeIndex = replacedProbeIndexes[rowOffset];
+            long rowId = locator.getRowId(probeIndex);
+            boolean isFound = locator.getGroup(probeIndex) != null;
+            replacedOffsets[rowOffset] =
+                    isFound && rowId >= sliceFirstRowId ? (int) (rowId - sliceFirstRowId) : NO_OFFSET;
+            if (isFound && rowId < sliceFirstRowId) {
+                offsetsByRowId.addPair(rowId, rowOffset);
+            }
+        }
+        offsetsByRowId.sortByKey();
+        openStoredRows(offsetsByRowId, locator, replacedProbeIndexes);
+    }
+
+    private void openStoredRows(PairArray offsetsByRowId, RowLocator locator, int[] replacedProbeIndexes) {
+        int count = offsetsByRowId.getSize();
+        int start = 0;
+        for (int index = 0; index < count; index++) {
+            orderedOffsets[index] = (int) offsetsByRowId.getValue(index);
+            int probeIndex = replacedProbeIndexes[orderedOffsets[index]];
+            storedRowIndexes[index] = locator.getRowIndex(probeIndex);
+            RowGroup group = Objects.requireNonNull(locator.getGroup(probeIndex));
+            if (index + 1 == count || offsetsByRowId.getKey(index + 1) >= group.getEndRowId()) {
+                storedRanges.add(new StoredRows(group.openData(), start, index + 1));
+                start = index + 1;
+            }
+        }
+    }
+
     /** Returns the complete columns. A rebuilt column has only the slice's rows, so its offset is set to 0. */
     ColumnVector[] completeColumns(int[] offsets) {
         ColumnVector[] vectors = changes.rows().columns().clone();
@@ -28,20 +96,39 @@ record PartialRowMerger(
         return vectors;
     }
 
+    /** Collects the supplied and then the stored values, and selects one of them for each row. */
     private ColumnVector completeColumn(ColumnSchema column, ColumnVector supplied, boolean[] omitted) {
-        VectorBuffer completed = new VectorBuffer(column.type());
-        for (int rowOffset = 0; rowOffset < probes.getRowCount(); rowOffset++) {
-            int rowIndex = probes.getRowStart() + rowOffset;
-            int probeIndex = replacedProbeIndexes[rowOffset];
-            RowGroup group = locator.getGroup(probeIndex);
-            if (!omitted[rowIndex] || group == null) {
-                completed.appendRange(supplied, rowIndex, 1);
-            } else if (locator.getRowId(probeIndex) >= sliceFirstRowId) {
-                completed.appendRange(completed.toVector(), (int) (locator.getRowId(probeIndex) - sliceFirstRowId), 1);
-            } else {
-                group.getData().getAdaptedColumn(column).decodeRange(locator.getRowIndex(probeIndex), 1, completed);
+        VectorBuffer values = new VectorBuffer(column.type());
+        values.appendRange(supplied, rowStart, rowCount);
+        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
+            valueIndexes[rowOffset] = rowOffset;
+        }
+        for (StoredRows stored : storedRanges) {
+            gatherStoredValues(stored, column, omitted, values);
+        }
+        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
+            if (replacedOffsets[rowOffset] != NO_OFFSET && omitted[rowStart + rowOffset]) {
+                valueIndexes[rowOffset] = valueIndexes[replacedOffsets[rowOffset]];
             }
         }
-        return completed.toVector();
+        return values.toVector().select(valueIndexes, rowCount);
+    }
+
+    private void gatherStoredValues(StoredRows stored, ColumnSchema column, boolean[] omitted, VectorBuffer values) {
+        int count = 0;
+        for (int index = stored.start; index < stored.end; index++) {
+            if (omitted[rowStart + orderedOffsets[index]]) {
+                valueIndexes[orderedOffsets[index]] = values.getRowCount() + count;
+                gatheredRowIndexes[count++] = storedRowIndexes[index];
+            }
+        }
+        if (count > 0) {
+            gather.gatherRows(stored.data.getAdaptedColumn(column), gatheredRowIndexes, count, values);
+        }
+    }
+
+    @Override
+    public void close() {
+        storedRanges.forEach(stored -> stored.data.close());
     }
 }

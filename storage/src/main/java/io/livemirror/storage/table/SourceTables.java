@@ -4,8 +4,10 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.SourceStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ public final class SourceTables {
     private final SourceContext context;
     private final Int2ObjectHashMap<TableStore> tablesById = new Int2ObjectHashMap<>();
     private final AtomicLong anomalyCount = new AtomicLong();
+    private final AtomicLong fileBytes = new AtomicLong();
+    private final List<TableStore> changedTables = new ArrayList<>();
     private volatile List<TableStore> tables = List.of();
     private long lastCommitTimestamp = SourceStore.NO_TIMESTAMP;
 
@@ -40,6 +44,26 @@ public final class SourceTables {
         return anomalyCount.get();
     }
 
+    /** Thread-safe. */
+    public long getFileBytes() {
+        return fileBytes.get();
+    }
+
+    /** Passes each table that has been created, altered, changed or dropped since the last call to {@code consumer}. */
+    public void drainChangedTables(Consumer<TableStore> consumer) {
+        for (TableStore table : changedTables) {
+            table.exchangeChanged(false);
+            consumer.accept(table);
+        }
+        changedTables.clear();
+    }
+
+    private void markChanged(TableStore table) {
+        if (!table.exchangeChanged(true)) {
+            changedTables.add(table);
+        }
+    }
+
     public long getLastCommitTimestamp() {
         return lastCommitTimestamp;
     }
@@ -52,11 +76,13 @@ public final class SourceTables {
     public TableStore defineTable(TableSchema schema) {
         TableStore table = tablesById.get(schema.id());
         if (table == null) {
-            table = new TableStore(context, schema);
+            table = new TableStore(context, SchemaInterner.internSchema(schema), fileBytes);
+            markChanged(table);
             tablesById.put(schema.id(), table);
             tables = List.copyOf(tablesById.values());
         } else if (schema.version() > table.getSchema().version()) {
-            table.alterSchema(schema);
+            table.alterSchema(SchemaInterner.internSchema(schema));
+            markChanged(table);
         }
         return table;
     }
@@ -67,6 +93,7 @@ public final class SourceTables {
         long endVersionNumber = context.snapshots().publishDrop(tableId);
         if (table != null) {
             table.close(endVersionNumber);
+            markChanged(table);
         }
     }
 
@@ -75,10 +102,10 @@ public final class SourceTables {
         checkTimestamps(timestamps);
         ChangeReplayer replayer = REPLAYERS.get();
         long batchAnomalyCount = 0;
-        TableStore[] changedTables = loadTables(batch.tables());
-        for (int index = 0; index < changedTables.length; index++) {
+        TableStore[] batchTables = loadTables(batch.tables());
+        for (int index = 0; index < batchTables.length; index++) {
             batchAnomalyCount +=
-                    replayer.applyChanges(changedTables[index], batch.tables().get(index), timestamps);
+                    replayer.applyChanges(batchTables[index], batch.tables().get(index), timestamps);
         }
         if (batchAnomalyCount > 0) {
             anomalyCount.addAndGet(batchAnomalyCount);
@@ -87,19 +114,20 @@ public final class SourceTables {
 
     /** A table's objects have left the cache since its last batch, so those of all tables are loaded together. */
     private TableStore[] loadTables(List<TableChanges> changes) {
-        TableStore[] changedTables = new TableStore[changes.size()];
-        for (int index = 0; index < changedTables.length; index++) {
-            changedTables[index] = getTable(changes.get(index).schema());
+        TableStore[] batchTables = new TableStore[changes.size()];
+        for (int index = 0; index < batchTables.length; index++) {
+            batchTables[index] = getTable(changes.get(index).schema());
         }
         long bits = 0;
-        for (TableStore table : changedTables) {
+        for (TableStore table : batchTables) {
             bits += table.touchObjects();
         }
-        for (TableStore table : changedTables) {
+        for (TableStore table : batchTables) {
             bits += table.touchArrays();
+            markChanged(table);
         }
         touchedBits = bits;
-        return changedTables;
+        return batchTables;
     }
 
     private void checkTimestamps(long[] timestamps) {

@@ -15,11 +15,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One table of one source. The replay thread changes it, and publishes each change of structure as a new version. */
 public final class TableStore {
 
     private final SourceContext context;
+    /** The size of the files of all tables of the source. */
+    private final AtomicLong sourceFileBytes;
+
     private final int id;
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
@@ -27,10 +31,11 @@ public final class TableStore {
     private volatile TableSchema schema;
     private volatile TableVersion version;
     private boolean isClosed;
-    private boolean isChanged = true;
+    private boolean isChanged;
 
-    TableStore(SourceContext context, TableSchema schema) {
+    TableStore(SourceContext context, TableSchema schema, AtomicLong sourceFileBytes) {
         this.context = context;
+        this.sourceFileBytes = sourceFileBytes;
         this.schema = schema;
         id = schema.id();
         recentKeys = new RecentKeyTable(context.budget().getIndexAccount());
@@ -93,14 +98,10 @@ public final class TableStore {
         return recentKeys.touchDirectory() + version.groups().touchBounds();
     }
 
-    void markChanged() {
-        isChanged = true;
-    }
-
-    /** Returns whether changes have been applied since the last call. */
-    public boolean pollChanged() {
+    /** Sets whether maintenance has yet to learn of a change, and returns the previous value. */
+    boolean exchangeChanged(boolean changed) {
         boolean wasChanged = isChanged;
-        isChanged = false;
+        isChanged = changed;
         return wasChanged;
     }
 
@@ -149,6 +150,7 @@ public final class TableStore {
                 version.epochs(),
                 timeline,
                 version.keyCoder()));
+        sourceFileBytes.addAndGet(sumFileBytes(added) - sumFileBytes(removed));
         added.forEach(group -> group.setFirstVersionNumber(versionNumber));
         for (RowGroup group : removed) {
             group.sealAt(getNextRowId());
@@ -156,6 +158,13 @@ public final class TableStore {
                     .getRetiredParts()
                     .retireGroup(group, versionNumber, context.clock().getMonotonicNanos());
         }
+    }
+
+    private static long sumFileBytes(List<RowGroup> groups) {
+        return groups.stream()
+                .filter(group -> !group.isInMemory())
+                .mapToLong(group -> group.getData().getByteSize())
+                .sum();
     }
 
     /**
@@ -259,6 +268,7 @@ public final class TableStore {
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
         isClosed = true;
+        sourceFileBytes.addAndGet(-sumFileBytes(getGroups()));
         sealBuffer();
         recentKeys.close();
         long nowNanos = context.clock().getMonotonicNanos();

@@ -2,7 +2,9 @@ package io.livemirror.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.storage.memory.MemoryAccount;
 import io.livemirror.storage.memory.MemoryBudget;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -55,6 +57,33 @@ class RecentKeyTableTest {
         assertThat(table.getByteSize())
                 .isLessThan(peakBytes / 8)
                 .isEqualTo(budget.getUsage().primaryIndexBytes());
+    }
+
+    @Test
+    void findsABatchOfCodesInAFullPageWhoseKeysKeepChanging() {
+        int keyCount = 2400;
+        int probeCount = 256;
+        long[] rowIds = new long[probeCount];
+        for (long code = 0; code < 200_000; code++) {
+            table.putEntry(code, code, RecentKeyTable.NO_ROW);
+            if (code >= keyCount) {
+                table.removeEntry(code - keyCount, code - keyCount);
+            }
+            if (code > keyCount && code % 100 == 0) {
+                long lastCode = code;
+                long[] codes = new Random(code)
+                        .longs(probeCount, 0, 2L * keyCount)
+                        .map(age -> lastCode - age)
+                        .toArray();
+                table.findRowIds(codes, probeCount, rowIds, new long[3 * probeCount]);
+                assertThat(rowIds)
+                        .isEqualTo(Arrays.stream(codes)
+                                .map(probe -> probe > lastCode - keyCount ? probe : RecentKeyTable.NO_ROW)
+                                .toArray());
+            }
+        }
+
+        assertThat(table.getByteSize()).isEqualTo(MemoryAccount.PAGE_BYTES);
     }
 
     @Test

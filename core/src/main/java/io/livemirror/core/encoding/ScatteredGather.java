@@ -1,0 +1,57 @@
+package io.livemirror.core.encoding;
+
+/**
+ * Reads rows that are mostly in different blocks. It opens all their blocks, then loads their packed values in a short
+ * loop in which the cache misses overlap, and only then decodes them. For one thread.
+ */
+public final class ScatteredGather {
+    private final ColumnBlock[] blocks;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that only fill the cache.
+    private long touchedBits;
+
+    public ScatteredGather(int maxRowCount) {
+        blocks = new ColumnBlock[maxRowCount];
+    }
+
+    /** Appends the first {@code count} of the ascending {@code rowIndexes} of {@code column} to {@code target}. */
+    public void gatherRows(EncodedColumn column, int[] rowIndexes, int count, VectorBuffer target) {
+        if (column instanceof ConvertedColumn) {
+            // Opening a block would convert all its rows.
+            column.gather(rowIndexes, 0, count, target);
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            blocks[index] = index > 0 && isInSameBlock(rowIndexes, index - 1, index)
+                    ? blocks[index - 1]
+                    : column.getBlock(rowIndexes[index] >>> EncodedColumn.BLOCK_SHIFT);
+        }
+        touchValues(rowIndexes, count);
+        int runStart = 0;
+        for (int index = 1; index <= count; index++) {
+            if (index == count || !isInSameBlock(rowIndexes, runStart, index)) {
+                blocks[runStart].gather(rowIndexes, runStart, index, target);
+                runStart = index;
+            }
+        }
+    }
+
+    private static boolean isInSameBlock(int[] rowIndexes, int first, int second) {
+        return (rowIndexes[first] ^ rowIndexes[second]) >>> EncodedColumn.BLOCK_SHIFT == 0;
+    }
+
+    private void touchValues(int[] rowIndexes, int count) {
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;
+            if (blocks[index] instanceof PackedBlock packed) {
+                bits += packed.touchValue(rowIndex);
+            } else if (blocks[index] instanceof DictionaryBlock coded) {
+                bits += coded.codes().touchValue(rowIndex);
+            } else if (blocks[index] instanceof BytesBlock bytes) {
+                bits += bytes.touchValue(rowIndex);
+            }
+        }
+        touchedBits = bits;
+    }
+}
