@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class SourceHost implements IngestService, ServingStores, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceHost.class);
     private static final int LOG_READ_THREAD_COUNT = 8;
-    private static final int RESTORE_THREAD_COUNT = 4;
+    private static final int MIN_RESTORE_THREAD_COUNT = 4;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_REPLAY_WAIT = Duration.ofMillis(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
@@ -76,7 +76,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         loop = new EventLoop("log", options.minimumCycle().toNanos(), onFailure);
         writeExecutor = createPool("log-write-", 1, onFailure);
         readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
-        restoreExecutor = createLowPriorityPool("restore-", RESTORE_THREAD_COUNT, onFailure);
+        restoreExecutor = createLowPriorityPool(
+                "restore-", Math.max(MIN_RESTORE_THREAD_COUNT, options.replayThreadCount()), onFailure);
         catchUpExecutor = createLowPriorityPool("catch-up-", options.replayThreadCount(), onFailure);
         replayPool = new AffinityPool(
                 options.replayThreadCount(), MAX_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));

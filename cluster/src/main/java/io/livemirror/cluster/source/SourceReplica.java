@@ -12,6 +12,7 @@ import io.livemirror.cluster.source.replay.CommittedLog;
 import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.log.raft.ApplicationState;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.ReplicatedLog;
@@ -124,10 +125,17 @@ final class SourceReplica {
             session.setLive(keepingUp || tail != null);
         }
         long fedIndex = session == null ? group.getCommitIndex() : session.getFedIndex();
-        group.setApplicationState(keepingUp, keepingUp && backlogBytes > BACKPRESSURE_BACKLOG_BYTES, fedIndex);
+        group.setApplicationState(computeApplicationState(backlogBytes), fedIndex);
         ingest.process(tail, savedIndex);
         committed.truncate(Math.min(fedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
+    }
+
+    private ApplicationState computeApplicationState(long backlogBytes) {
+        if (keepingUp) {
+            return backlogBytes > BACKPRESSURE_BACKLOG_BYTES ? ApplicationState.BACKLOGGED : ApplicationState.SERVING;
+        }
+        return session != null && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
     }
 
     private void updateTail() {

@@ -110,6 +110,10 @@ public final class GroupLog {
         return getLastIndex() - snapshot.index();
     }
 
+    long computeMeanEntryBytes() {
+        return countBytes(snapshot.index(), getLastIndex()) / Math.max(1, getEntryCount());
+    }
+
     long getLastTerm() {
         return getEntryTerm(getLastIndex());
     }

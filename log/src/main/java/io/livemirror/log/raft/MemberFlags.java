@@ -20,6 +20,9 @@ final class MemberFlags {
     /** It has recently given up leaderships because it was slow. */
     static final int DEMOTED = 1 << 5;
 
+    /** Its node is rebuilding the application of some group. */
+    static final int NODE_RECOVERING = 1 << 6;
+
     private static final int DELAY_SHIFT = 16;
     private static final long DELAY_UNIT_NANOS = 250_000;
 

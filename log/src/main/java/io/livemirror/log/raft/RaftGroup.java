@@ -33,7 +33,7 @@ public final class RaftGroup {
     private long commitIndex;
     private boolean caughtUp;
     private long consumedIndex;
-    private int applicationFlags;
+    private ApplicationState applicationState = ApplicationState.ABSENT;
     private boolean changed;
     private boolean dropped;
 
@@ -66,15 +66,9 @@ public final class RaftGroup {
         markChanged();
     }
 
-    /**
-     * Reports the application's state.
-     *
-     * @param serving whether it has applied nearly all committed entries, which makes this member a good leader
-     * @param backlogged whether the leader should delay new data until it has applied more
-     * @param newConsumedIndex the last entry whose body it no longer needs in memory
-     */
-    public void setApplicationState(boolean serving, boolean backlogged, long newConsumedIndex) {
-        applicationFlags = (serving ? MemberFlags.SERVING : 0) | (backlogged ? MemberFlags.BACKLOGGED : 0);
+    /** Reports the application's state, and the last entry whose body it no longer needs in memory. */
+    public void setApplicationState(ApplicationState state, long newConsumedIndex) {
+        applicationState = state;
         consumedIndex = newConsumedIndex;
     }
 
@@ -148,7 +142,7 @@ public final class RaftGroup {
     /** Returns whether the leader should delay new data. It may still append the entries that free space. */
     public boolean hasBackpressure() {
         return node.hasBackpressure()
-                || MemberFlags.contains(applicationFlags, MemberFlags.BACKLOGGED)
+                || applicationState == ApplicationState.BACKLOGGED
                 || (leadership != null && leadership.hasBackpressure());
     }
 
@@ -350,6 +344,10 @@ public final class RaftGroup {
                 .toList();
     }
 
+    boolean isRecovering() {
+        return applicationState == ApplicationState.RECOVERING;
+    }
+
     TargetMembership getTarget() {
         return target;
     }
@@ -359,7 +357,7 @@ public final class RaftGroup {
     }
 
     int computeFlags() {
-        return applicationFlags | node.computeFlags() | (confirmed ? MemberFlags.CONFIRMED : 0);
+        return applicationState.flags | node.computeFlags() | (confirmed ? MemberFlags.CONFIRMED : 0);
     }
 
     private void resign() {

@@ -10,6 +10,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntConsumer;
@@ -225,11 +227,15 @@ public final class ReplicatedLog implements Closeable {
     private void tick() {
         diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
         speedFlags = MemberFlags.encodeDelay(writeDelays.getDelayNanos())
-                | (transferSchedule.isDemoted(getNowNanos()) ? MemberFlags.DEMOTED : 0);
+                | (transferSchedule.isDemoted(getNowNanos()) ? MemberFlags.DEMOTED : 0)
+                | (groups.values().stream().anyMatch(RaftGroup::isRecovering) ? MemberFlags.NODE_RECOVERING : 0);
         catchUpWindows.clear();
         entryCount = 0;
         long firstPosition = wal.getEndPosition();
-        for (RaftGroup group : groups.values()) {
+        // The first group that wants a transfer gets it. A small one lets a restarted successor compile its code.
+        List<RaftGroup> smallestFirst = new ArrayList<>(groups.values());
+        smallestFirst.sort(Comparator.comparingLong(group -> group.getLog().computeMeanEntryBytes()));
+        for (RaftGroup group : smallestFirst) {
             group.tick();
             GroupLog log = group.getLog();
             firstPosition = Math.min(firstPosition, log.getFirstPosition());

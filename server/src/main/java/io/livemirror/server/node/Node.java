@@ -93,6 +93,7 @@ final class Node {
     }
 
     private void startServices(Consumer<Throwable> fatalErrorHandler) throws IOException {
+        LOGGER.info("Node {} is starting", config.node().id());
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
         ObjectStore objectStore = openObjectStore(directory);
         CatalogService catalogs = new CatalogService(objectStore);
@@ -108,6 +109,7 @@ final class Node {
                 catalogs,
                 storage,
                 fatalErrorHandler));
+        LOGGER.info("Recovered {} MiB of log", host.getLogBytes() >> 20);
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(
                         directory.resolve("query-spill"), memory.getQueryBytes(), config.queryThreadCount()),

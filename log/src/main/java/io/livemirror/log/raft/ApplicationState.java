@@ -1,0 +1,19 @@
+package io.livemirror.log.raft;
+
+/** How far a member's application has come, which decides whether the member should lead. */
+public enum ApplicationState {
+    /** The member only stores the log, or its application has failed. */
+    ABSENT(0),
+    /** It is restoring a snapshot or applying a backlog, which makes its whole node a poor leader meanwhile. */
+    RECOVERING(0),
+    /** It has applied nearly all committed entries. */
+    SERVING(MemberFlags.SERVING),
+    /** It is serving, but the leader should delay new data until it has applied more. */
+    BACKLOGGED(MemberFlags.SERVING | MemberFlags.BACKLOGGED);
+
+    final int flags;
+
+    ApplicationState(int flags) {
+        this.flags = flags;
+    }
+}
