@@ -1,14 +1,13 @@
 package io.livemirror.objectstore;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.PacedCloser;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitResult;
@@ -29,9 +28,6 @@ import java.util.stream.Stream;
 
 /** An object store in a directory that all nodes can reach. Nodes map its files in place. */
 public final class DirectoryObjectStore implements ObjectStore {
-    /** Unsynced data delays the log's fsync on the same disk, so a write is synced after each chunk of this size. */
-    private static final int SYNC_CHUNK_BYTES = 2 << 20;
-
     private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
     private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
 
@@ -141,24 +137,13 @@ public final class DirectoryObjectStore implements ObjectStore {
         Path directory = Objects.requireNonNull(target.getParent());
         createDirectories(directory);
         Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
-        try (FileChannel channel = FileChannel.open(upload, CREATE_NEW, WRITE)) {
-            writer.writeTo(content -> writeSynced(channel, content));
+        try (DiskFile file = Disk.LOCAL.openFile(upload)) {
+            writer.writeTo(content -> file.writePaced(file.getSizeBytes(), content));
             publication.publish(upload, target);
             syncDirectory(directory);
-            return channel.size();
+            return file.getSizeBytes();
         } finally {
             Files.deleteIfExists(upload);
-        }
-    }
-
-    private static void writeSynced(FileChannel channel, MemorySegment content) throws IOException {
-        for (long offset = 0; offset < content.byteSize(); offset += SYNC_CHUNK_BYTES) {
-            ByteBuffer chunk = content.asSlice(offset, Math.min(SYNC_CHUNK_BYTES, content.byteSize() - offset))
-                    .asByteBuffer();
-            while (chunk.hasRemaining()) {
-                channel.write(chunk);
-            }
-            channel.force(false);
         }
     }
 

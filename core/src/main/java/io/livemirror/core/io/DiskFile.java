@@ -2,15 +2,30 @@ package io.livemirror.core.io;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /** An open file with positional access, which any thread may use. */
 public interface DiskFile extends Closeable {
+    int PACED_CHUNK_BYTES = 2 << 20;
+
     /** Fills the remainder of {@code target} from {@code position}, or throws {@link java.io.EOFException}. */
     void read(long position, ByteBuffer target) throws IOException;
 
     /** Writes the remainder of {@code source} at {@code position}. */
     void write(long position, ByteBuffer source) throws IOException;
+
+    /**
+     * Writes {@code content} at {@code position}, and syncs after each chunk. Unsynced data would reach the device later
+     * in one burst, which delays the log's fsync.
+     */
+    default void writePaced(long position, MemorySegment content) throws IOException {
+        for (long offset = 0; offset < content.byteSize(); offset += PACED_CHUNK_BYTES) {
+            long chunkBytes = Math.min(PACED_CHUNK_BYTES, content.byteSize() - offset);
+            write(position + offset, content.asSlice(offset, chunkBytes).asByteBuffer());
+            sync();
+        }
+    }
 
     /** Makes all earlier writes durable. After a failure their state is unknown, so it must not be retried. */
     void sync() throws IOException;

@@ -89,7 +89,7 @@ public final class ObjectOutput extends OutputStream {
     }
 
     public MemorySegment mapLocally(Arena arena) throws IOException {
-        flushBuffer();
+        flushBuffer(true);
         return disk.mapFile(path, arena);
     }
 
@@ -98,24 +98,30 @@ public final class ObjectOutput extends OutputStream {
             objectStore.put(key, buffer.asSlice(0, bufferedBytes));
             return;
         }
-        try (Mapping content = mapLocally()) {
+        flushBuffer(false);
+        try (Mapping content = Mapping.create(arena -> disk.mapFile(path, arena))) {
             objectStore.put(key, content.getSegment());
         }
     }
 
     private void reserveBytes(int byteCount) throws IOException {
         if (bufferedBytes + byteCount > buffer.byteSize()) {
-            flushBuffer();
+            flushBuffer(false);
         }
     }
 
-    private void flushBuffer() throws IOException {
+    /** A file that is deleted right after its upload never reaches the device, so only a retained one is paced. */
+    private void flushBuffer(boolean isRetained) throws IOException {
         if (file == null) {
             file = disk.openFile(path);
         }
         MemorySegment content = buffer.asSlice(0, bufferedBytes);
         Envelope.updateChecksum(flushedChecksum, content);
-        file.write(flushedBytes, content.asByteBuffer());
+        if (isRetained) {
+            file.writePaced(flushedBytes, content);
+        } else {
+            file.write(flushedBytes, content.asByteBuffer());
+        }
         flushedBytes += bufferedBytes;
         bufferedBytes = 0;
     }

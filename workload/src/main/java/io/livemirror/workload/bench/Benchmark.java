@@ -72,7 +72,7 @@ public final class Benchmark {
             if (settings.defect() != null) {
                 run.getChanges().getFeeds().getFirst().injectDefect(settings.defect(), window.interpolateTime(0.25));
             }
-            ScenarioActivity activity = new ScenarioActivity(settings.scenario(), run, window, report);
+            ScenarioActivity activity = new ScenarioActivity(settings.scenario(), run, window, monitor, report);
             ScanComparison comparison = new ScanComparison(run, cluster, report, progress);
             FutureTask<Boolean> background = new FutureTask<>(() -> {
                 activity.runActivity();
@@ -86,7 +86,7 @@ public final class Benchmark {
             double changeRate = measureLoad(run, window, criteria);
             awaitActivity(background);
             History history = run.finishRun(List.of());
-            activity.evaluateRun(history.observations(), monitor);
+            activity.evaluateRun(history.observations());
             List<Observation> observations = history.observations().stream()
                     .filter(query -> !activity.isUncachedScan(query))
                     .filter(query -> activity.getDisruptions().stream()

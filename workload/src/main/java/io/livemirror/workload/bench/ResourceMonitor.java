@@ -75,6 +75,19 @@ final class ResourceMonitor implements AutoCloseable {
         return last < 1 ? Double.NaN : (values[last] - values[0]) * 1e6 / (times[last] - times[0]);
     }
 
+    /** Returns null without a local cluster. */
+    @Nullable
+    MappedFileUsage measureMappedFiles() {
+        return cluster == null
+                ? null
+                : MappedFileUsage.parseMappings(
+                        cluster.listProcesses().stream()
+                                .flatMap(process ->
+                                        readProcessFile(process, "maps").lines())
+                                .toList(),
+                        cluster.getDirectory().toAbsolutePath().toString());
+    }
+
     @Override
     public void close() {
         executor.shutdownNow();

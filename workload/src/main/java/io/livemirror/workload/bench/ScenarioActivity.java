@@ -32,6 +32,7 @@ final class ScenarioActivity {
     private static final int SCAN_COUNT = 60;
     private static final long UNCACHED_SCAN_INTERVAL_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
     private static final double MAX_UNCACHED_SCAN_MILLIS = 1_000;
+    private static final long RELEASE_WAIT_MICROS = 45 * Timestamps.MICROS_PER_SECOND;
     private static final int DOWN_SOURCE_INDEX = 1;
     private static final double MAX_GROWTH_FACTOR = 1.2;
     /** The lag limit is suspended for this long after a bulk transaction, plus 2 microseconds per change. */
@@ -42,13 +43,15 @@ final class ScenarioActivity {
     private final Scenario scenario;
     private final LoadRun run;
     private final TimeWindow window;
+    private final ResourceMonitor monitor;
     private final Report report;
     private final List<TimeWindow> disruptions = new CopyOnWriteArrayList<>();
 
-    ScenarioActivity(Scenario scenario, LoadRun run, TimeWindow window, Report report) {
+    ScenarioActivity(Scenario scenario, LoadRun run, TimeWindow window, ResourceMonitor monitor, Report report) {
         this.scenario = scenario;
         this.run = run;
         this.window = window;
+        this.monitor = monitor;
         this.report = report;
     }
 
@@ -79,9 +82,9 @@ final class ScenarioActivity {
     }
 
     /** Applies the criteria that need the whole run's observations and samples. */
-    void evaluateRun(List<Observation> observations, ResourceMonitor monitor) {
+    void evaluateRun(List<Observation> observations) {
         switch (scenario) {
-            case HOT_ROWS -> evaluateGrowth(observations, monitor);
+            case HOT_ROWS -> evaluateGrowth(observations);
             case LARGE_TRANSACTION -> evaluateBulkDelay(observations);
             case REWRITE_RACE ->
                 report.requireCondition(
@@ -93,12 +96,27 @@ final class ScenarioActivity {
 
     /** Scans start throughout the first half of the window, and all end with it. */
     private void runSlowScans(int scanCount) {
+        reportMappedFiles("snapshot_disk_gib", MappedFileUsage::existingBytes);
+        CompletableFuture<Void> retentionReport = CompletableFuture.runAsync(
+                () -> {
+                    Timestamps.sleepUntil(window.interpolateTime(0.9));
+                    reportMappedFiles("retained_disk_gib", MappedFileUsage::deletedBytes);
+                },
+                Thread::startVirtualThread);
         List<Observation> scans = runInParallel(scanCount, index -> {
             Timestamps.sleepUntil(window.interpolateTime(0.5 * index / scanCount));
             return List.of(SlowScan.runExport(run, index, window.endMicros()));
         });
         report.putFigure("longest_scan_seconds", Distribution.ofLatency(scans).getPercentile(100) / 1000);
         requireAnswers(scans);
+        retentionReport.join();
+        Timestamps.sleepUntil(Timestamps.getCurrentMicros() + RELEASE_WAIT_MICROS);
+        reportMappedFiles("retained_disk_after_scans_gib", MappedFileUsage::deletedBytes);
+    }
+
+    private void reportMappedFiles(String figureName, ToDoubleFunction<MappedFileUsage> field) {
+        MappedFileUsage usage = monitor.measureMappedFiles();
+        report.putFigure(figureName, usage == null ? null : field.applyAsDouble(usage) / (1 << 30));
     }
 
     private void runConcurrentScans() {
@@ -215,7 +233,7 @@ final class ScenarioActivity {
     }
 
     /** Compares the last minute with the second, or with the first if the run has only two. */
-    private void evaluateGrowth(List<Observation> observations, ResourceMonitor monitor) {
+    private void evaluateGrowth(List<Observation> observations) {
         List<TimeWindow> minutes = window.splitIntoMinutes();
         TimeWindow early = minutes.get(minutes.size() > 2 ? 1 : 0);
         Map<String, ToDoubleFunction<TimeWindow>> measures = new LinkedHashMap<>();
