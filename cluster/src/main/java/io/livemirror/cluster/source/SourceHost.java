@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source;
 
+import io.livemirror.protocol.transport.Channel;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -74,6 +75,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
             }
         };
         loop = new EventLoop("log", options.minimumCycle().toNanos(), onFailure);
+        transport.assignChannel(Channel.LOG, loop.getPoller());
+        transport.assignChannel(Channel.CONTROL, loop.getPoller());
         writeExecutor = createPool("log-write-", 1, onFailure);
         readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
         restoreExecutor = createLowPriorityPool(

@@ -1,5 +1,6 @@
 package io.livemirror.log.loop;
 
+import io.livemirror.protocol.transport.ChannelPoller;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Cycles start at most once per {@code minimumCycleNanos}. Between two busy cycles the thread sleeps on a timer and
  * submitters do not wake it, so the number of wake-ups, network messages and disk writes is bounded at any load. An
- * idle loop sleeps until a task arrives or the state machine's deadline passes.
+ * idle loop sleeps until a task or a message of its poller arrives, or the state machine's deadline passes.
  */
 public final class EventLoop implements Executor, AutoCloseable {
     private static final int MAX_TASKS_PER_CYCLE = 20_000;
@@ -23,6 +24,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     private final AtomicBoolean idle = new AtomicBoolean();
     private final String threadName;
     private final long minimumCycleNanos;
+    private final ChannelPoller poller = new ChannelPoller();
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile @Nullable Thread thread;
     private volatile boolean closed;
@@ -32,6 +34,11 @@ public final class EventLoop implements Executor, AutoCloseable {
         this.threadName = threadName;
         this.minimumCycleNanos = minimumCycleNanos;
         this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    /** Returns the poller whose connections this thread reads before each cycle, and writes after it. */
+    public ChannelPoller getPoller() {
+        return poller;
     }
 
     /** Starts the thread. {@code cycle} returns the nanoseconds until it must run again without a task. */
@@ -48,7 +55,7 @@ public final class EventLoop implements Executor, AutoCloseable {
         }
         tasks.add(task);
         if (idle.get() && idle.compareAndSet(true, false)) {
-            LockSupport.unpark(thread);
+            poller.wakeUp();
         }
     }
 
@@ -57,7 +64,7 @@ public final class EventLoop implements Executor, AutoCloseable {
         closed = true;
         Thread running = thread;
         if (running != null && !running.equals(Thread.currentThread())) {
-            LockSupport.unpark(running);
+            poller.wakeUp();
             try {
                 running.join();
             } catch (InterruptedException e) {
@@ -67,22 +74,24 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
 
     private void runCycles(LongSupplier cycle) {
+        poller.bindToCurrentThread();
         try {
             while (!closed) {
                 long startNanos = System.nanoTime();
                 runTasks();
                 long delayNanos = cycle.getAsLong();
                 long endNanos = System.nanoTime();
-                LockSupport.parkNanos(startNanos + minimumCycleNanos - endNanos);
+                poller.flushMessages();
+                LockSupport.parkNanos(startNanos + minimumCycleNanos - System.nanoTime());
                 idle.set(true);
-                if (tasks.isEmpty() && !closed) {
-                    LockSupport.parkNanos(endNanos + delayNanos - System.nanoTime());
-                }
+                poller.receiveMessages(tasks.isEmpty() && !closed ? endNanos + delayNanos - System.nanoTime() : 0);
                 idle.set(false);
             }
         } catch (RuntimeException | Error e) {
             closed = true;
             fatalErrorHandler.accept(e);
+        } finally {
+            poller.closeConnections();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.protocol.transport;
 
+import io.netty.channel.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -20,12 +21,15 @@ final class InboundLink extends ByteToMessageDecoder {
 
     private final PeerSettings settings;
     private final Function<Channel, MessageReceiver> receivers;
+    private final Function<Channel, @Nullable EventLoop> pollerLoops;
     private @Nullable PeerHandshake handshake;
-    private boolean isAcknowledgementScheduled;
+    private boolean isMoved;
+    private volatile boolean isAcknowledgementScheduled;
 
-    InboundLink(PeerSettings settings, Function<Channel, MessageReceiver> receivers) {
+    InboundLink(PeerSettings settings, Function<Channel, MessageReceiver> receivers, Function<Channel, @Nullable EventLoop> pollerLoops) {
         this.settings = settings;
         this.receivers = receivers;
+        this.pollerLoops = pollerLoops;
     }
 
     @Override
@@ -46,6 +50,17 @@ final class InboundLink extends ByteToMessageDecoder {
             } else {
                 receivers.apply(handshake.channel()).onMessage(handshake.senderNodeId(), message);
             }
+        }
+    }
+
+    /** Moves the connection to its channel's poller. The handshake names the channel, so this cannot happen earlier. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        super.channelReadComplete(context);
+        EventLoop pollerLoop = handshake == null ? null : pollerLoops.apply(handshake.channel());
+        if (pollerLoop != null && !isMoved && context.channel().isOpen()) {
+            isMoved = true;
+            var _ = context.deregister().addListener(_ -> pollerLoop.register(context.channel()));
         }
     }
 

@@ -2,7 +2,7 @@ package io.livemirror.protocol.transport;
 
 import java.nio.ByteBuffer;
 
-/** Receives the messages of one channel, on network threads. Its methods must not block. */
+/** Receives the messages of one channel, on network threads or the thread of its poller. Its methods must not block. */
 public interface MessageReceiver {
     /** Handles a message. The buffer is big-endian and valid only during the call. */
     void onMessage(int senderNodeId, ByteBuffer message);

@@ -1,5 +1,6 @@
 package io.livemirror.protocol.transport;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
     private final Map<Channel, MessageReceiver> receivers = new ConcurrentHashMap<>();
+    private final Map<Channel, EventLoop> pollerLoops = new ConcurrentHashMap<>();
 
     public TcpTransport(PeerSettings settings, int threadCount) throws IOException {
         this.settings = settings;
@@ -25,7 +27,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
                     eventLoops,
                     settings.listenAddress(),
                     settings.serverTls(),
-                    socket -> socket.pipeline().addLast(new InboundLink(settings, this::getReceiver)));
+                    socket -> socket.pipeline().addLast(new InboundLink(settings, this::getReceiver, pollerLoops::get)));
         } catch (IOException e) {
             EventLoops.stop(eventLoops);
             throw e;
@@ -48,6 +50,11 @@ public final class TcpTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public void assignChannel(Channel channel, ChannelPoller poller) {
+        pollerLoops.put(channel, poller.getEventLoop());
+    }
+
+    @Override
     public void close() {
         EventLoops.stop(eventLoops);
     }
@@ -61,7 +68,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
                 settings,
                 key.nodeId(),
                 key.channel(),
-                eventLoops.next(),
+                pollerLoops.getOrDefault(key.channel(), eventLoops.next()),
                 () -> getReceiver(key.channel()).onDisconnected(key.nodeId()));
     }
 }

@@ -19,4 +19,10 @@ public interface Transport {
 
     /** Sets the one receiver of {@code channel}. Messages that arrive before this call are dropped. */
     void register(Channel channel, MessageReceiver receiver);
+
+    /**
+     * Moves the I/O of {@code channel}, on which this node has sent nothing yet, to the thread of {@code poller}. A
+     * transport without network threads ignores it.
+     */
+    default void assignChannel(Channel channel, ChannelPoller poller) {}
 }

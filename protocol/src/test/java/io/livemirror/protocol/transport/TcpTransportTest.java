@@ -1,5 +1,6 @@
 package io.livemirror.protocol.transport;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,6 +20,7 @@ class TcpTransportTest {
     private final List<InetSocketAddress> addresses = List.of(findAddress(), findAddress());
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
     private final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+    private volatile Thread lastReceivingThread;
 
     TcpTransportTest() throws IOException {}
 
@@ -32,6 +34,32 @@ class TcpTransportTest {
             for (int index = 0; index < 300; index++) {
                 assertThat(received.take()).isEqualTo("1:" + index + ":" + index * 1000);
             }
+        }
+    }
+
+    @Test
+    void openConnectionMovesToAPollerWithoutLosingMessages() throws Exception {
+        ChannelPoller poller = new ChannelPoller();
+        poller.bindToCurrentThread();
+        try (TcpTransport first = start("cluster", 1);
+                TcpTransport second = start("cluster", 2)) {
+            first.assignChannel(Channel.LOG, poller);
+            for (int index = 0; index < 300; index++) {
+                if (index == 100) {
+                    receiveUntil(poller, 100);
+                    second.assignChannel(Channel.LOG, poller);
+                }
+                first.send(2, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index), ByteBuffer.allocate(index * 1000));
+            }
+            receiveUntil(poller, 300);
+            assertThat(received)
+                    .containsExactlyElementsOf(IntStream.range(0, 300)
+                            .mapToObj(index -> "1:" + index + ":" + index * 1000)
+                            .toList());
+            assertThat(lastReceivingThread).isSameAs(Thread.currentThread());
+            assertThat(disconnections).isEmpty();
+        } finally {
+            poller.closeConnections();
         }
     }
 
@@ -58,6 +86,12 @@ class TcpTransportTest {
         }
     }
 
+    private void receiveUntil(ChannelPoller poller, int messageCount) {
+        while (received.size() < messageCount && !Thread.currentThread().isInterrupted()) {
+            poller.receiveMessages(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+    }
+
     private TcpTransport start(String clusterId, int nodeId) throws IOException {
         TcpTransport transport = new TcpTransport(
                 new PeerSettings(clusterId, nodeId, addresses.get(nodeId - 1), id -> addresses.get(id - 1), null, null),
@@ -65,6 +99,7 @@ class TcpTransportTest {
         transport.register(Channel.LOG, new MessageReceiver() {
             @Override
             public void onMessage(int senderNodeId, ByteBuffer message) {
+                lastReceivingThread = Thread.currentThread();
                 received.add(senderNodeId + ":" + message.getInt() + ":" + message.remaining());
             }
 
