@@ -7,7 +7,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.scheduler.ThreadPriority;
-import io.livemirror.log.loop.AffinityPool;
+import io.livemirror.log.loop.BatchingPool;
 import io.livemirror.log.loop.EventLoop;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.WalEnvironment;
@@ -49,7 +49,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     private static final int LOG_READ_THREAD_COUNT = 8;
     private static final int MIN_RESTORE_THREAD_COUNT = 4;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration MAX_REPLAY_WAIT = Duration.ofMillis(1);
+    private static final Duration TARGET_REPLAY_WAIT = Duration.ofNanos(500_000);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
     private final EventLoop loop;
@@ -57,7 +57,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     private final ExecutorService readExecutor;
     private final ExecutorService restoreExecutor;
     private final ExecutorService catchUpExecutor;
-    private final AffinityPool replayPool;
+    private final BatchingPool replayPool;
     private final SourceNode node;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -82,8 +82,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         restoreExecutor = createLowPriorityPool(
                 "restore-", Math.max(MIN_RESTORE_THREAD_COUNT, options.replayThreadCount()), onFailure);
         catchUpExecutor = createLowPriorityPool("catch-up-", options.replayThreadCount(), onFailure);
-        replayPool = new AffinityPool(
-                options.replayThreadCount(), MAX_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));
+        replayPool = new BatchingPool(
+                options.replayThreadCount(), TARGET_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));
         WalEnvironment environment = new WalEnvironment(
                 Disk.LOCAL,
                 options.logDirectory(),
@@ -98,7 +98,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 transport,
                 catalogs,
                 storage,
-                replayPool::createSerialExecutor,
+                () -> replayPool,
                 catchUpExecutor,
                 restoreExecutor);
     }
@@ -224,8 +224,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     private long runCycle() {
         long delayNanos = node.runCycle();
-        replayPool.wakeHelper();
-        return delayNanos;
+        return Math.min(delayNanos, replayPool.wakeThreads());
     }
 
     private <T> T call(Supplier<T> query) {

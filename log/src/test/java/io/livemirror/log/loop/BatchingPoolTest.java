@@ -11,21 +11,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class AffinityPoolTest {
+class BatchingPoolTest {
     @Test
-    void clientMovesAwayFromABlockedThread() throws Exception {
-        try (AffinityPool pool = new AffinityPool(2, 0, Thread.ofPlatform().factory())) {
+    void blockedThreadHoldsUpNoOtherTask() throws Exception {
+        try (BatchingPool pool = startPool()) {
             CompletableFuture<Thread> second = new CompletableFuture<>();
             CompletableFuture<Thread> first = CompletableFuture.supplyAsync(
                     () -> {
                         second.join();
                         return Thread.currentThread();
                     },
-                    pool.createSerialExecutor());
-            pool.createSerialExecutor().execute(() -> second.complete(Thread.currentThread()));
+                    pool);
+            pool.execute(() -> second.complete(Thread.currentThread()));
 
             while (!second.isDone()) {
-                pool.wakeHelper();
+                pool.wakeThreads();
             }
 
             assertThat(first.get(30, TimeUnit.SECONDS)).isNotEqualTo(second.get());
@@ -33,19 +33,34 @@ class AffinityPoolTest {
     }
 
     @Test
-    void eachClientsTasksRunInOrderWhileClientsMove() {
+    void everyTaskWakesAnIdlePool() throws Exception {
+        try (BatchingPool pool = startPool()) {
+            for (int iteration = 0; iteration < 5_000; iteration++) {
+                CompletableFuture.runAsync(() -> {}, pool).get(30, TimeUnit.SECONDS);
+            }
+            assertThat(pool.wakeThreads()).isEqualTo(Long.MAX_VALUE);
+        }
+    }
+
+    @Test
+    void serialTasksRunInOrderOnAnyThread() {
         List<List<Integer>> orders =
                 Stream.<List<Integer>>generate(ArrayList::new).limit(8).toList();
-        try (AffinityPool pool = new AffinityPool(3, 0, Thread.ofPlatform().factory())) {
-            List<Executor> clients =
-                    Stream.generate(pool::createSerialExecutor).limit(8).toList();
+        try (BatchingPool pool = startPool()) {
+            List<Executor> clients = Stream.<Executor>generate(() -> new SerialExecutor(pool))
+                    .limit(8)
+                    .toList();
             IntStream.range(0, 40_000).forEach(value -> {
                 clients.get(value % 8).execute(() -> orders.get(value % 8).add(value));
-                pool.wakeHelper();
+                pool.wakeThreads();
             });
             clients.forEach(
                     client -> CompletableFuture.runAsync(() -> {}, client).join());
         }
         assertThat(orders).allSatisfy(order -> assertThat(order).hasSize(5_000).isSorted());
+    }
+
+    private static BatchingPool startPool() {
+        return new BatchingPool(3, 1, Thread.ofPlatform().factory());
     }
 }
