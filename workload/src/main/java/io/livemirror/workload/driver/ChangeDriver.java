@@ -1,5 +1,6 @@
 package io.livemirror.workload.driver;
 
+import java.util.Arrays;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
@@ -73,11 +74,19 @@ public final class ChangeDriver implements AutoCloseable {
     /** Starts the threads that send the changes scheduled after {@code startMicros}. */
     public void startChanges(long startMicros) {
         feeds.forEach(feed -> feed.startChanges(startMicros));
-        List<List<SourceFeed>> groups = partitionFeeds();
-        for (int index = 0; index < groups.size(); index++) {
-            List<SourceFeed> group = groups.get(index);
-            threads.add(
-                    Thread.ofPlatform().name("generator-" + index).daemon().start(() -> runTicks(group, startMicros)));
+        double[] rates = feeds.stream()
+                .mapToDouble(feed -> workload.getSourceRate(feed.getSourceIndex()))
+                .toArray();
+        int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());
+        int threadCount = Math.clamp(
+                Math.ceilDiv((long) Arrays.stream(rates).sum(), CHANGES_PER_SECOND_PER_THREAD), 1, maxThreadCount);
+        TickSchedule schedule = new TickSchedule(rates, threadCount, startMicros, tickMicros);
+        for (int index = 0; index < threadCount; index++) {
+            int[] feedIndexes = schedule.listFeedIndexes(index);
+            threads.add(Thread.ofPlatform()
+                    .name("generator-" + index)
+                    .daemon()
+                    .start(() -> runTicks(schedule, feedIndexes, startMicros)));
         }
     }
 
@@ -121,42 +130,31 @@ public final class ChangeDriver implements AutoCloseable {
         feeds.forEach(feed -> feed.getDestination().close());
     }
 
-    /** Assigns each source, the busiest first, to the thread with the lowest rate. */
-    private List<List<SourceFeed>> partitionFeeds() {
-        int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());
-        int threadCount =
-                Math.clamp(Math.ceilDiv((long) sumRates(feeds), CHANGES_PER_SECOND_PER_THREAD), 1, maxThreadCount);
-        List<List<SourceFeed>> groups = Stream.<List<SourceFeed>>generate(ArrayList::new)
-                .limit(threadCount)
-                .toList();
-        feeds.forEach(feed -> Collections.min(groups, Comparator.comparingDouble(this::sumRates))
-                .add(feed));
-        return groups;
-    }
-
-    private double sumRates(List<SourceFeed> group) {
-        return group.stream()
-                .mapToDouble(feed -> workload.getSourceRate(feed.getSourceIndex()))
-                .sum();
-    }
-
-    private void runTicks(List<SourceFeed> group, long startMicros) {
+    private void runTicks(TickSchedule schedule, int[] feedIndexes, long startMicros) {
         try {
-            long tickStartMicros = startMicros;
-            while (!closed && group.stream().anyMatch(feed -> feed.getPositionMicros() < endMicros)) {
-                Timestamps.sleepUntil(tickStartMicros);
-                long nowMicros = Timestamps.getCurrentMicros();
-                boolean isBehind = false;
-                for (SourceFeed feed : group) {
-                    isBehind |= sendDueChanges(feed);
-                }
-                // Ticks of all threads are aligned, since a snapshot is only as fresh as the source that sent last.
-                tickStartMicros =
-                        isBehind ? nowMicros : nowMicros + tickMicros - (nowMicros - startMicros) % tickMicros;
+            long nextPassMicros = startMicros;
+            while (!closed && feeds.stream().anyMatch(feed -> feed.getPositionMicros() < endMicros)) {
+                Timestamps.sleepUntil(nextPassMicros);
+                nextPassMicros = sendDueFeeds(schedule, feedIndexes);
             }
         } catch (RuntimeException exception) {
             failure.compareAndSet(null, exception);
         }
+    }
+
+    /** Sends one batch of each feed that is due, and returns when the next pass must start. */
+    private long sendDueFeeds(TickSchedule schedule, int[] feedIndexes) {
+        long passMicros = Timestamps.getCurrentMicros();
+        long nextPassMicros = schedule.findNextTick(passMicros);
+        for (int feedIndex : feedIndexes) {
+            if (schedule.claimFeed(feedIndex, passMicros)) {
+                long nowMicros = Timestamps.getCurrentMicros();
+                long dueMicros = sendDueChanges(feeds.get(feedIndex)) ? nowMicros : schedule.findNextTick(nowMicros);
+                schedule.releaseFeed(feedIndex, dueMicros);
+                nextPassMicros = Math.min(nextPassMicros, dueMicros);
+            }
+        }
+        return nextPassMicros;
     }
 
     /** Returns whether more of the source's changes are already due. */
