@@ -93,6 +93,14 @@ public final class ChangeRow {
         }
     }
 
+    /** Takes a column's value, or its null or omitted state, from {@code other}. */
+    void copyColumn(ChangeRow other, int columnIndex) {
+        states[columnIndex] = other.states[columnIndex];
+        values[columnIndex] = other.values[columnIndex];
+        arrays[columnIndex] = other.arrays[columnIndex];
+        starts[columnIndex] = other.starts[columnIndex];
+    }
+
     /** Returns whether both rows have a value in a column and the values differ. */
     boolean differsFrom(ChangeRow other, int columnIndex) {
         if (states[columnIndex] != PRESENT || other.states[columnIndex] != PRESENT) {

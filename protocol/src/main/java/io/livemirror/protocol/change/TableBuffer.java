@@ -1,5 +1,6 @@
 package io.livemirror.protocol.change;
 
+import java.util.stream.IntStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -10,11 +11,14 @@ import java.util.Arrays;
 final class TableBuffer {
     private final TableSchema schema;
     private final int[] keyColumnIndexes;
-    private final boolean[] isKeyColumn;
-    private final boolean[] isRequired;
-    private final ColumnBuffer[] rowColumns;
-    private final ColumnBuffer[] keyColumns;
+    /** For each column, the bits of the states that an insert or an update cannot send as they are. */
+    private final byte[] insertStateMasks;
+
+    private final byte[] updateStateMasks;
+    private final RowBuffer rows;
+    private final RowBuffer keys;
     private final ChangeRow defaults;
+    private final ChangeRow completedRow;
     private long[] operations = new long[16];
     private long[] transactionIndexes = new long[16];
     private int changeCount;
@@ -22,17 +26,19 @@ final class TableBuffer {
     TableBuffer(TableSchema schema) {
         this.schema = schema;
         keyColumnIndexes = schema.findKeyColumnIndexes();
-        rowColumns = schema.columns().stream().map(ColumnBuffer::new).toArray(ColumnBuffer[]::new);
-        keyColumns = Arrays.stream(keyColumnIndexes)
-                .mapToObj(index -> new ColumnBuffer(schema.columns().get(index)))
-                .toArray(ColumnBuffer[]::new);
-        isKeyColumn = new boolean[rowColumns.length];
-        isRequired = new boolean[rowColumns.length];
+        int columnCount = schema.columns().size();
+        rows = new RowBuffer(schema, IntStream.range(0, columnCount).toArray());
+        keys = new RowBuffer(schema, keyColumnIndexes);
+        insertStateMasks = new byte[columnCount];
+        updateStateMasks = new byte[columnCount];
         defaults = new ChangeRow(schema);
-        for (int columnIndex = 0; columnIndex < rowColumns.length; columnIndex++) {
+        completedRow = new ChangeRow(schema);
+        for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
             ColumnSchema column = schema.columns().get(columnIndex);
-            isKeyColumn[columnIndex] = schema.keyColumnIds().contains(column.id());
-            isRequired[columnIndex] = isKeyColumn[columnIndex] || !column.nullable();
+            boolean isKey = schema.keyColumnIds().contains(column.id());
+            int nullMask = isKey || !column.nullable() ? ChangeRow.NULL : 0;
+            insertStateMasks[columnIndex] = (byte) (nullMask | ChangeRow.OMITTED);
+            updateStateMasks[columnIndex] = (byte) (nullMask | (isKey ? ChangeRow.OMITTED : 0));
             if (column.defaultText() == null) {
                 defaults.setNull(columnIndex);
             } else {
@@ -55,25 +61,24 @@ final class TableBuffer {
 
     /** Each append method returns the bytes that the change takes when decoded. */
     int appendInsert(ChangeRow row, int transactionIndex) {
-        checkRow(row, defaults, true);
-        return appendRow(row, defaults, true) + appendOperation(Operation.INSERT, transactionIndex);
+        return rows.appendRow(completeRow(row, defaults, insertStateMasks)) + appendOperation(Operation.INSERT, transactionIndex);
     }
 
     int appendUpdate(ChangeRow key, ChangeRow row, int transactionIndex) {
         checkKey(key);
-        checkRow(row, key, false);
+        ChangeRow completed = completeRow(row, key, updateStateMasks);
         boolean changesKey = false;
         for (int columnIndex : keyColumnIndexes) {
             changesKey |= row.differsFrom(key, columnIndex);
         }
-        return appendRow(row, key, false)
-                + (changesKey ? appendKey(key) : 0)
+        return rows.appendRow(completed)
+                + (changesKey ? keys.appendRow(key) : 0)
                 + appendOperation(changesKey ? Operation.UPDATE_KEY : Operation.UPDATE, transactionIndex);
     }
 
     int appendDelete(ChangeRow key, int transactionIndex) {
         checkKey(key);
-        return appendKey(key) + appendOperation(Operation.DELETE, transactionIndex);
+        return keys.appendRow(key) + appendOperation(Operation.DELETE, transactionIndex);
     }
 
     int appendOperation(byte operation, int transactionIndex) {
@@ -95,10 +100,10 @@ final class TableBuffer {
     void removeLastChange() {
         byte operation = (byte) operations[--changeCount];
         if (Operation.hasRow(operation)) {
-            Arrays.stream(rowColumns).forEach(ColumnBuffer::removeLast);
+            rows.removeLastRow();
         }
         if (Operation.hasKey(operation)) {
-            Arrays.stream(keyColumns).forEach(ColumnBuffer::removeLast);
+            keys.removeLastRow();
         }
     }
 
@@ -112,48 +117,31 @@ final class TableBuffer {
             transactionIndexes[index] -= transactionIndexes[index - 1];
         }
         output.writePacked(transactionIndexes, changeCount);
-        drainColumns(rowColumns, output);
-        drainColumns(keyColumns, output);
+        rows.drainTo(output);
+        keys.drainTo(output);
         changeCount = 0;
     }
 
-    private static void drainColumns(ColumnBuffer[] columns, BatchOutput output) {
-        output.writeUnsigned(columns.length);
-        for (ColumnBuffer column : columns) {
-            column.drainTo(output);
+    /**
+     * Returns {@code row} with the values of {@code fallback} for the columns that may not be omitted: all of an insert,
+     * and the key columns of an update. Throws if a required column is null.
+     */
+    private ChangeRow completeRow(ChangeRow row, ChangeRow fallback, byte[] stateMasks) {
+        int excludedStates = 0;
+        for (int columnIndex = 0; columnIndex < stateMasks.length; columnIndex++) {
+            excludedStates |= row.states[columnIndex] & stateMasks[columnIndex];
         }
-    }
-
-    /** An insert takes all its omitted columns from {@code fallback}, and an update only its omitted key columns. */
-    private ChangeRow selectOrigin(ChangeRow row, ChangeRow fallback, boolean isInsert, int columnIndex) {
-        return row.isOmitted(columnIndex) && (isInsert || isKeyColumn[columnIndex]) ? fallback : row;
-    }
-
-    private int appendRow(ChangeRow row, ChangeRow fallback, boolean isInsert) {
-        int byteCount = 0;
-        for (int columnIndex = 0; columnIndex < rowColumns.length; columnIndex++) {
-            byteCount +=
-                    rowColumns[columnIndex].append(selectOrigin(row, fallback, isInsert, columnIndex), columnIndex);
+        if (excludedStates == 0) {
+            return row;
         }
-        return byteCount;
-    }
-
-    private int appendKey(ChangeRow key) {
-        int byteCount = 0;
-        for (int keyIndex = 0; keyIndex < keyColumns.length; keyIndex++) {
-            byteCount += keyColumns[keyIndex].append(key, keyColumnIndexes[keyIndex]);
-        }
-        return byteCount;
-    }
-
-    private void checkRow(ChangeRow row, ChangeRow fallback, boolean isInsert) {
-        for (int columnIndex = 0; columnIndex < rowColumns.length; columnIndex++) {
-            if (row.states[columnIndex] != ChangeRow.PRESENT
-                    && isRequired[columnIndex]
-                    && selectOrigin(row, fallback, isInsert, columnIndex).states[columnIndex] == ChangeRow.NULL) {
+        for (int columnIndex = 0; columnIndex < stateMasks.length; columnIndex++) {
+            boolean usesFallback = (row.states[columnIndex] & stateMasks[columnIndex]) == ChangeRow.OMITTED;
+            completedRow.copyColumn(usesFallback ? fallback : row, columnIndex);
+            if ((completedRow.states[columnIndex] & stateMasks[columnIndex]) != 0) {
                 throw createMissingValue(row, columnIndex, "the column is NOT NULL");
             }
         }
+        return completedRow;
     }
 
     private void checkKey(ChangeRow key) {
