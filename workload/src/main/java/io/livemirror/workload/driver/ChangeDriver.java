@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * with a heartbeat. The loop is open: a delay never changes a commit timestamp.
  */
 public final class ChangeDriver implements AutoCloseable {
-    private static final long CHANGES_PER_SECOND_PER_THREAD = 600_000;
     private static final int PRELOAD_ROWS_PER_STEP = 8_000;
 
     private final Workload workload;
@@ -79,7 +78,7 @@ public final class ChangeDriver implements AutoCloseable {
                 .toArray();
         int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());
         int threadCount = Math.clamp(
-                Math.ceilDiv((long) Arrays.stream(rates).sum(), CHANGES_PER_SECOND_PER_THREAD), 1, maxThreadCount);
+                Math.ceilDiv((long) Arrays.stream(rates).sum(), SourceFeed.CHANGES_PER_SECOND_PER_THREAD), 1, maxThreadCount);
         TickSchedule schedule = new TickSchedule(rates, threadCount, startMicros, tickMicros);
         for (int index = 0; index < threadCount; index++) {
             int[] feedIndexes = schedule.listFeedIndexes(index);

@@ -1,5 +1,6 @@
 package io.livemirror.workload.driver;
 
+import io.livemirror.workload.generator.PipelinedSink;
 import io.livemirror.workload.generator.ChangeSink;
 import io.livemirror.workload.generator.InjectedDefect;
 import io.livemirror.workload.generator.SourceGenerator;
@@ -11,6 +12,9 @@ import io.livemirror.workload.model.Workload;
 public final class SourceFeed {
     /** Bounds one batch, so that a thread that is behind still alternates between its sources. */
     private static final long MAX_BATCH_MICROS = 20 * Timestamps.MICROS_PER_MILLI;
+
+    /** The rate that one thread generates and encodes in less than half of its time. */
+    static final long CHANGES_PER_SECOND_PER_THREAD = 600_000;
 
     private final Workload workload;
     private final int sourceIndex;
@@ -27,7 +31,7 @@ public final class SourceFeed {
         this.sourceIndex = sourceIndex;
         this.generator = new SourceGenerator(workload, sourceIndex);
         this.destination = destination;
-        this.sink = destination;
+        this.sink = createSink(destination);
     }
 
     public int getSourceIndex() {
@@ -62,7 +66,7 @@ public final class SourceFeed {
     }
 
     public synchronized void injectDefect(InjectedDefect defect, long earliestMicros) {
-        sink = defect.wrapSink(destination, earliestMicros);
+        sink = defect.wrapSink(sink, earliestMicros);
     }
 
     public Acknowledgement readAcknowledgement(boolean fromNewConnection) {
@@ -82,7 +86,7 @@ public final class SourceFeed {
     /** Gives a paused source a new destination, on which nothing is sent yet. */
     public synchronized void reconnectSource(ChangeDestination newDestination) {
         destination = newDestination;
-        sink = newDestination;
+        sink = createSink(newDestination);
     }
 
     /** Sends a paused source's log again, from {@code firstSequence} up to its position. */
@@ -113,5 +117,11 @@ public final class SourceFeed {
         sink.sendHeartbeat(limitMicros);
         positionMicros = limitMicros;
         changeCount = generator.getChangeCount();
+    }
+
+    private ChangeSink createSink(ChangeDestination target) {
+        boolean needsSecondThread = workload.getSourceRate(sourceIndex) > CHANGES_PER_SECOND_PER_THREAD
+                || workload.hasBulkTransactions(sourceIndex);
+        return needsSecondThread ? new PipelinedSink(target) : target;
     }
 }

@@ -82,7 +82,7 @@ public final class SourceGenerator {
         if (workload.getSourceRate(sourceIndex) > 0) {
             scheduleNextTransaction();
         }
-        if (sourceIndex == 0 && workload.mix().bulkChangeCount() > 0) {
+        if (workload.hasBulkTransactions(sourceIndex)) {
             nextBulkMicros = startMicros + ChangeMix.FIRST_BULK_MICROS;
         }
     }

@@ -66,6 +66,10 @@ public record Workload(
         return rate * getSourceShare(sourceIndex);
     }
 
+    public boolean hasBulkTransactions(int sourceIndex) {
+        return sourceIndex == 0 && mix.bulkChangeCount() > 0;
+    }
+
     /** Returns the number of rows that each source preloads into a large table. */
     public long getPreloadedRowCount(Table table) {
         double sharedRowCount = (rowCount - extraParcelCount) * table.getRowShare();
