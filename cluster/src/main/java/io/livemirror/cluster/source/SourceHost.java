@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source;
 
-import io.livemirror.protocol.transport.Channel;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -11,6 +10,7 @@ import io.livemirror.log.loop.BatchingPool;
 import io.livemirror.log.loop.EventLoop;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
@@ -93,14 +93,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 writeExecutor,
                 readExecutor);
         node = new SourceNode(
-                options,
-                environment,
-                transport,
-                catalogs,
-                storage,
-                () -> replayPool,
-                catchUpExecutor,
-                restoreExecutor);
+                options, environment, transport, catalogs, storage, replayPool, catchUpExecutor, restoreExecutor);
     }
 
     /**

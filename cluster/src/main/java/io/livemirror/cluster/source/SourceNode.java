@@ -27,7 +27,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +60,7 @@ public final class SourceNode implements IngestService, ServingStores {
             Transport transport,
             CatalogService catalogs,
             StorageEngine storage,
-            Supplier<Executor> replayExecutors,
+            Executor replayExecutor,
             Executor catchUpExecutor,
             Executor restoreExecutor)
             throws IOException {
@@ -77,7 +76,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 clock,
                 environment.random(),
                 logExecutor,
-                replayExecutors,
+                replayExecutor,
                 catchUpExecutor,
                 restoreExecutor,
                 options.checkpointInterval());

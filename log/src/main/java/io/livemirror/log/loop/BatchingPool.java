@@ -59,7 +59,8 @@ public final class BatchingPool implements Executor, AutoCloseable {
         long neededCount = 1 + queuedTaskCount.get() * meanTaskNanos / targetWaitNanos;
         // If a task is overdue, the threads that are awake are in long tasks or wait for cores.
         boolean isOverdue = System.nanoTime() - oldest.submitNanos() >= targetWaitNanos;
-        wakeWorkers(Math.min(queuedTaskCount.get(), isOverdue ? neededCount : neededCount - awakeWorkerCount.get() / 2));
+        wakeWorkers(
+                Math.min(queuedTaskCount.get(), isOverdue ? neededCount : neededCount - awakeWorkerCount.get() / 2));
         return targetWaitNanos;
     }
 

@@ -1,11 +1,11 @@
 package io.livemirror.protocol.change;
 
-import java.util.stream.IntStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Collects and encodes the changes of one batch to one table. A change that is refused leaves it unchanged. */
 final class TableBuffer {
@@ -61,7 +61,8 @@ final class TableBuffer {
 
     /** Each append method returns the bytes that the change takes when decoded. */
     int appendInsert(ChangeRow row, int transactionIndex) {
-        return rows.appendRow(completeRow(row, defaults, insertStateMasks)) + appendOperation(Operation.INSERT, transactionIndex);
+        return rows.appendRow(completeRow(row, defaults, insertStateMasks))
+                + appendOperation(Operation.INSERT, transactionIndex);
     }
 
     int appendUpdate(ChangeRow key, ChangeRow row, int transactionIndex) {

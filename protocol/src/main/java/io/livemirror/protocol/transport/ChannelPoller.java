@@ -1,9 +1,9 @@
 package io.livemirror.protocol.transport;
 
-import java.util.concurrent.RejectedExecutionException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,8 +11,6 @@ import java.util.concurrent.TimeUnit;
  * hand-off to or from a network thread. Only that thread may call its methods, except for {@link #wakeUp}.
  */
 public final class ChannelPoller {
-    private static final Runnable NO_OPERATION = () -> {};
-
     private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, NioIoHandler.newFactory());
 
     public void bindToCurrentThread() {
@@ -35,7 +33,7 @@ public final class ChannelPoller {
     /** Ends the current or the next wait of {@link #receiveMessages}. */
     public void wakeUp() {
         try {
-            eventLoop.execute(NO_OPERATION);
+            eventLoop.execute(() -> {});
         } catch (RejectedExecutionException _) {
             // The thread has closed the connections, so it does not wait.
         }

@@ -1,8 +1,8 @@
 package io.livemirror.protocol.transport;
 
-import io.netty.channel.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
 import java.net.SocketException;
@@ -26,7 +26,10 @@ final class InboundLink extends ByteToMessageDecoder {
     private boolean isMoved;
     private volatile boolean isAcknowledgementScheduled;
 
-    InboundLink(PeerSettings settings, Function<Channel, MessageReceiver> receivers, Function<Channel, @Nullable EventLoop> pollerLoops) {
+    InboundLink(
+            PeerSettings settings,
+            Function<Channel, MessageReceiver> receivers,
+            Function<Channel, @Nullable EventLoop> pollerLoops) {
         this.settings = settings;
         this.receivers = receivers;
         this.pollerLoops = pollerLoops;
@@ -60,7 +63,9 @@ final class InboundLink extends ByteToMessageDecoder {
         EventLoop pollerLoop = handshake == null ? null : pollerLoops.apply(handshake.channel());
         if (pollerLoop != null && !isMoved && context.channel().isOpen()) {
             isMoved = true;
-            var _ = context.deregister().addListener(_ -> pollerLoop.register(context.channel()));
+            var _ = context.deregister().addListener(_ -> {
+                var _ = pollerLoop.register(context.channel());
+            });
         }
     }
 

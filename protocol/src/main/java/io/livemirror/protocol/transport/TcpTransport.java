@@ -27,7 +27,8 @@ public final class TcpTransport implements Transport, AutoCloseable {
                     eventLoops,
                     settings.listenAddress(),
                     settings.serverTls(),
-                    socket -> socket.pipeline().addLast(new InboundLink(settings, this::getReceiver, pollerLoops::get)));
+                    socket ->
+                            socket.pipeline().addLast(new InboundLink(settings, this::getReceiver, pollerLoops::get)));
         } catch (IOException e) {
             EventLoops.stop(eventLoops);
             throw e;

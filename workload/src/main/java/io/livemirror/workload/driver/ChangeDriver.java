@@ -1,13 +1,11 @@
 package io.livemirror.workload.driver;
 
-import java.util.Arrays;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleConsumer;
-import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +75,9 @@ public final class ChangeDriver implements AutoCloseable {
                 .toArray();
         int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());
         int threadCount = Math.clamp(
-                Math.ceilDiv((long) Arrays.stream(rates).sum(), SourceFeed.CHANGES_PER_SECOND_PER_THREAD), 1, maxThreadCount);
+                Math.ceilDiv((long) Arrays.stream(rates).sum(), SourceFeed.CHANGES_PER_SECOND_PER_THREAD),
+                1,
+                maxThreadCount);
         TickSchedule schedule = new TickSchedule(rates, threadCount, startMicros, tickMicros);
         for (int index = 0; index < threadCount; index++) {
             int[] feedIndexes = schedule.listFeedIndexes(index);

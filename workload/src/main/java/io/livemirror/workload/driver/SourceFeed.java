@@ -1,8 +1,8 @@
 package io.livemirror.workload.driver;
 
-import io.livemirror.workload.generator.PipelinedSink;
 import io.livemirror.workload.generator.ChangeSink;
 import io.livemirror.workload.generator.InjectedDefect;
+import io.livemirror.workload.generator.PipelinedSink;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.history.Acknowledgement;
 import io.livemirror.workload.model.Timestamps;

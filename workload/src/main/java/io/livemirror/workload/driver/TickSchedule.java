@@ -41,7 +41,9 @@ final class TickSchedule {
         return IntStream.range(0, threadCount)
                 .mapToObj(offset -> offset == 0
                         ? feedIndexesByThread.get(threadIndex)
-                        : feedIndexesByThread.get((threadIndex + offset) % threadCount).reversed())
+                        : feedIndexesByThread
+                                .get((threadIndex + offset) % threadCount)
+                                .reversed())
                 .flatMap(List::stream)
                 .mapToInt(Integer::intValue)
                 .toArray();

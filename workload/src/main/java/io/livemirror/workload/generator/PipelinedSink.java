@@ -71,7 +71,9 @@ public final class PipelinedSink implements ChangeSink {
         chunk[length++] = timestampMicros;
         submitChunk();
         // Waiting for the last chunk first takes one wake-up. The loop then reports the earliest error.
-        deliveries[(chunkIndex + CHUNK_COUNT - 1) % CHUNK_COUNT].exceptionally(_ -> null).join();
+        deliveries[(chunkIndex + CHUNK_COUNT - 1) % CHUNK_COUNT]
+                .exceptionally(_ -> null)
+                .join();
         for (int offset = 0; offset < CHUNK_COUNT; offset++) {
             awaitDelivery((chunkIndex + offset) % CHUNK_COUNT);
         }

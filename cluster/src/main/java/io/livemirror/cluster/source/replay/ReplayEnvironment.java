@@ -4,13 +4,12 @@ import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.storage.StorageEngine;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
  * What replay runs on.
  *
- * @param replayExecutors creates the serial executor of one store's single-writer work, which never blocks
+ * @param replayExecutor runs the single-writer work of the stores that are up to date, which never blocks
  * @param catchUpExecutor runs that work at a low priority, for a store that is catching up
  * @param restoreExecutor runs blocking object store calls
  * @param checkpointInterval how often a source with changes writes a checkpoint
@@ -20,7 +19,7 @@ public record ReplayEnvironment(
         SteadyClock clock,
         RandomGenerator random,
         Executor logExecutor,
-        Supplier<Executor> replayExecutors,
+        Executor replayExecutor,
         Executor catchUpExecutor,
         Executor restoreExecutor,
         Duration checkpointInterval) {}

@@ -74,8 +74,8 @@ final class Replayer implements StoreListener {
         this.sourceId = sourceId;
         this.environment = environment;
         this.listener = listener;
-        Executor liveExecutor = environment.replayExecutors().get();
-        executor = new SerialExecutor(task -> (isLive ? liveExecutor : environment.catchUpExecutor()).execute(task));
+        executor = new SerialExecutor(
+                task -> (isLive ? environment.replayExecutor() : environment.catchUpExecutor()).execute(task));
         appliedIndex = restoredIndex;
     }
 

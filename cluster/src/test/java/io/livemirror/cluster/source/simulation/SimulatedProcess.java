@@ -3,7 +3,6 @@ package io.livemirror.cluster.source.simulation;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.log.loop.SerialExecutor;
 import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.storage.MemoryUsage;
 import io.livemirror.storage.SnapshotPin;
@@ -76,7 +75,7 @@ final class SimulatedProcess {
                 cluster.network.connect(node.id, this::runTask),
                 catalogs,
                 new TrackingEngine(),
-                () -> new SerialExecutor(createExecutor(() -> node.maximumReplayNanos)),
+                createExecutor(() -> node.maximumReplayNanos),
                 createExecutor(() -> node.maximumReplayNanos),
                 backgroundExecutor);
         scheduleCycle(0);
