@@ -30,6 +30,18 @@ class CommandErrorsTest {
     }
 
     @Test
+    void nodeRefusesMoreMemoryThanTheMachineHas(@TempDir Path directory) throws IOException {
+        Path config = Files.writeString(directory.resolve("node.toml"), """
+                node_id = 1
+                data_directory = "data"
+                object_store = "objects"
+                memory = "100000g"
+                """);
+        assertThat(runLivemirror("node", "--config", config.toString()).requireFailure())
+                .contains("memory: 102400000m is more than the", "that this machine or container has");
+    }
+
+    @Test
     void fileIsRefusedAsDataDirectory(@TempDir Path directory) throws IOException {
         Path file = Files.createFile(directory.resolve("file"));
         assertThat(runLivemirror("cluster", "start", "--data-dir", file.toString())

@@ -46,18 +46,13 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     @Override
     public void put(String key, MemorySegment content) throws IOException {
-        put(key, file -> file.append(content));
-    }
-
-    /** Stores what {@code writer} supplies, and returns its size. */
-    long put(String key, ContentWriter writer) throws IOException {
-        return publish(key, writer, (upload, target) -> Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE));
+        publish(key, content, (upload, target) -> Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE));
     }
 
     @Override
     public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
         try {
-            publish(key, file -> file.append(content), (upload, target) -> Files.createLink(target, upload));
+            publish(key, content, (upload, target) -> Files.createLink(target, upload));
             return true;
         } catch (FileAlreadyExistsException e) {
             return false;
@@ -120,28 +115,19 @@ public final class DirectoryObjectStore implements ObjectStore {
         }
     }
 
-    interface ContentSink {
-        void append(MemorySegment content) throws IOException;
-    }
-
-    interface ContentWriter {
-        void writeTo(ContentSink file) throws IOException;
-    }
-
     private interface Publication {
         void publish(Path upload, Path target) throws IOException;
     }
 
-    private long publish(String key, ContentWriter writer, Publication publication) throws IOException {
+    private void publish(String key, MemorySegment content, Publication publication) throws IOException {
         Path target = resolveKey(key);
         Path directory = Objects.requireNonNull(target.getParent());
         createDirectories(directory);
         Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
         try (DiskFile file = Disk.LOCAL.openFile(upload)) {
-            writer.writeTo(content -> file.writePaced(file.getSizeBytes(), content));
+            file.writePaced(0, content);
             publication.publish(upload, target);
             syncDirectory(directory);
-            return file.getSizeBytes();
         } finally {
             Files.deleteIfExists(upload);
         }
@@ -177,6 +163,10 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     private Path resolveKey(String key) {
+        return resolveKey(root, key);
+    }
+
+    static Path resolveKey(Path root, String key) {
         Path path = root.resolve(key).normalize();
         if (!path.startsWith(root) || path.equals(root)) {
             throw new IllegalArgumentException("key=%s is not a path inside the object store".formatted(key));

@@ -7,82 +7,179 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Local copies of remote objects, which survive a restart. Above its size bound it deletes the least recently used copies
- * that nothing maps; a mapped copy occupies the disk whether or not it is deleted.
+ * Local copies of remote objects, within a size bound. To make room it frees, each in order of least recent use: copies
+ * that nothing maps; chunks of mapped copies that no reader has asked for; and the other chunks of copies that have no
+ * reader at the moment. Complete copies survive a restart. Thread-safe.
  */
 final class ObjectCache {
-    private record Entry(long byteCount, List<MemorySegment.Scope> mappings) {
-        boolean isMapped() {
-            mappings.removeIf(scope -> !scope.isAlive());
-            return !mappings.isEmpty();
-        }
-    }
+    private static final String PARTIAL_DIRECTORY_NAME = ".partial";
+    /** An eviction sorts all copies, so it frees more than is needed, but not so much that it delays the log's writes. */
+    private static final long MAX_SLACK_BYTES = 16 << 20;
 
-    private final DirectoryObjectStore files;
+    private static final int SLACK_DIVISOR = 128;
+
+    /** The record of a mapping that has ended keeps its owner on the heap until it is removed. */
+    private static final int SWEEP_INTERVAL = 256;
+
+    private final Path directory;
     private final long maxBytes;
-    private final Map<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
-    private long totalBytes;
+    private final Map<String, CachedObject> objects = new HashMap<>();
+    /** Deleted copies occupy the disk until they are unmapped. */
+    private final List<CachedObject> deletedObjects = new ArrayList<>();
+
+    private final AtomicLong partialFileCount = new AtomicLong();
+    /** Advances with each reservation, which is the only time that the order of uses matters. */
+    private final AtomicLong time = new AtomicLong();
+
+    private long usedBytes;
+
+    record MappedObject(CachedObject object, MemorySegment segment) {}
+
+    private record Candidate(CachedObject object, long lastUseTime) {}
 
     ObjectCache(Path directory, long maxBytes) throws IOException {
-        files = new DirectoryObjectStore(directory);
+        this.directory = directory.toAbsolutePath().normalize();
         this.maxBytes = maxBytes;
-        for (String key : files.list("")) {
-            addEntry(key, Files.size(directory.resolve(key)));
+        Path partialDirectory = this.directory.resolve(PARTIAL_DIRECTORY_NAME);
+        IoUtil.delete(partialDirectory.toFile(), false);
+        Files.createDirectories(partialDirectory);
+        try (Stream<Path> paths = Files.walk(this.directory)) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                String key = this.directory.relativize(path).toString();
+                objects.put(
+                        key,
+                        new CachedObject(key, Files.size(path), new CacheFile(path, createPartialPath(), true), 0));
+                usedBytes += Files.size(path);
+            }
         }
     }
 
-    /** Stores a copy whose bytes {@code writer} supplies. */
-    void put(String key, DirectoryObjectStore.ContentWriter writer) throws IOException {
-        long byteCount = files.put(key, writer);
-        synchronized (this) {
-            evictUnmapped(maxBytes - byteCount, key);
-            addEntry(key, byteCount);
+    private Path createPartialPath() {
+        return directory.resolve(PARTIAL_DIRECTORY_NAME).resolve(Long.toString(partialFileCount.getAndIncrement()));
+    }
+
+    /** Creates an empty file, which the caller passes to {@link #addObject} or deletes. */
+    CacheFile createFile(String key) throws IOException {
+        return new CacheFile(
+                DirectoryObjectStore.resolveKey(directory, key), Files.createFile(createPartialPath()), false);
+    }
+
+    /** Adds a copy whose present bytes have been reserved, unless another thread has added one. */
+    synchronized void addObject(CachedObject object) throws IOException {
+        if (objects.putIfAbsent(object.key, object) == null) {
+            recordUse(object);
+            object.markFileIfComplete();
+        } else {
+            usedBytes -= object.countPresentBytes();
+            object.file.deleteFile();
         }
     }
 
-    /** Returns null if there is no copy. */
-    synchronized @Nullable MemorySegment map(String key, Arena arena) throws IOException {
-        Entry entry = entries.get(key);
-        if (entry == null) {
+    /** Adds a copy like {@link #addObject}, and maps it before it can be evicted. */
+    synchronized @Nullable MappedObject addAndMapObject(CachedObject object, Arena arena) throws IOException {
+        addObject(object);
+        return mapObject(object.key, arena);
+    }
+
+    /** Maps a copy, of which nothing is evicted until that is allowed. Returns null if there is none. */
+    synchronized @Nullable MappedObject mapObject(String key, Arena arena) throws IOException {
+        CachedObject object = objects.get(key);
+        if (object == null) {
             return null;
         }
         try {
-            MemorySegment mapping = files.map(key, arena);
-            entry.mappings().removeIf(scope -> !scope.isAlive());
-            entry.mappings().add(arena.scope());
-            return mapping;
+            MemorySegment segment = object.file.mapFile(arena);
+            object.putUse(arena.scope(), 0, () -> true);
+            recordUse(object);
+            return new MappedObject(object, segment);
         } catch (NoSuchFileException e) {
-            remove(key);
+            removeObject(key);
             return null;
         }
     }
 
-    synchronized void remove(String key) throws IOException {
-        Entry entry = entries.remove(key);
-        totalBytes -= entry == null ? 0 : entry.byteCount();
-        files.delete(key);
+    void recordUse(CachedObject object) {
+        object.recordUse(time.get());
     }
 
-    private void addEntry(String key, long byteCount) {
-        Entry replaced = entries.put(key, new Entry(byteCount, new ArrayList<>()));
-        totalBytes += byteCount - (replaced == null ? 0 : replaced.byteCount());
+    synchronized void removeObject(String key) throws IOException {
+        CachedObject object = objects.remove(key);
+        if (object != null) {
+            deletedObjects.add(object);
+            object.file.deleteFile();
+        }
+        releaseDeletedObjects();
     }
 
-    private void evictUnmapped(long targetBytes, String keptKey) throws IOException {
-        Iterator<Map.Entry<String, Entry>> iterator = entries.entrySet().iterator();
-        while (totalBytes > targetBytes && iterator.hasNext()) {
-            Map.Entry<String, Entry> candidate = iterator.next();
-            if (!candidate.getValue().isMapped() && !candidate.getKey().equals(keptKey)) {
-                files.delete(candidate.getKey());
-                totalBytes -= candidate.getValue().byteCount();
-                iterator.remove();
+    /** Makes room for bytes that are needed. The bound is exceeded if nothing more can be evicted. */
+    synchronized void reserveBytes(long byteCount) throws IOException {
+        if (!tryReserveBytes(byteCount)) {
+            List<CachedObject> candidates = CacheFile.SUPPORTS_HOLES ? sortByLastUse() : List.of();
+            evictChunks(candidates, false, byteCount);
+            if (usedBytes + byteCount > maxBytes) {
+                evictChunks(candidates, true, byteCount);
+            }
+            usedBytes += byteCount;
+        }
+    }
+
+    /** Reserves room if that takes nothing from a mapped copy, and returns whether it did. */
+    synchronized boolean tryReserveBytes(long byteCount) throws IOException {
+        if (time.incrementAndGet() % SWEEP_INTERVAL == 0) {
+            objects.values().forEach(CachedObject::removeEndedUses);
+        }
+        if (usedBytes + byteCount > maxBytes) {
+            releaseDeletedObjects();
+            for (CachedObject object : sortByLastUse()) {
+                if (!hasSlack(byteCount) && !object.isMapped()) {
+                    removeObject(object.key);
+                }
+            }
+        }
+        boolean fits = usedBytes + byteCount <= maxBytes;
+        usedBytes += fits ? byteCount : 0;
+        return fits;
+    }
+
+    /** Returns reserved room that was not filled. */
+    synchronized void releaseBytes(long byteCount) {
+        usedBytes -= byteCount;
+    }
+
+    private boolean hasSlack(long byteCount) {
+        return usedBytes + byteCount <= maxBytes - Math.min(maxBytes / SLACK_DIVISOR, MAX_SLACK_BYTES);
+    }
+
+    private void evictChunks(List<CachedObject> candidates, boolean includesRequested, long byteCount)
+            throws IOException {
+        for (int index = 0; index < candidates.size() && !hasSlack(byteCount); index++) {
+            usedBytes -= candidates.get(index).evictChunks(includesRequested);
+        }
+    }
+
+    private List<CachedObject> sortByLastUse() {
+        // Readers change the times during the sort, so it uses a copy.
+        return objects.values().stream()
+                .map(object -> new Candidate(object, object.getLastUseTime()))
+                .sorted(Comparator.comparingLong(Candidate::lastUseTime))
+                .map(Candidate::object)
+                .toList();
+    }
+
+    private void releaseDeletedObjects() {
+        for (int index = deletedObjects.size() - 1; index >= 0; index--) {
+            if (!deletedObjects.get(index).isInUse()) {
+                usedBytes -= deletedObjects.remove(index).countPresentBytes();
             }
         }
     }

@@ -22,6 +22,20 @@ public interface ObjectStore extends AutoCloseable {
     /** Maps an object read-only until {@code arena} closes. The mapping outlives the object's deletion. */
     MemorySegment map(String key, Arena arena) throws IOException;
 
+    /**
+     * Maps an object like {@link #map}, but a remote store fetches its bytes as they are loaded, and needs the object to
+     * exist for that.
+     */
+    default PartialMapping mapOnDemand(String key, Arena arena, PartialMapping.Download download) throws IOException {
+        MemorySegment segment = map(key, arena);
+        return () -> segment;
+    }
+
+    /** Returns whether each request crosses a network, and mappings can be partial. */
+    default boolean isRemote() {
+        return false;
+    }
+
     /** Discards any local copy of an object whose checksum failed, so that the next read fetches it again. */
     default void invalidate(String key) throws IOException {}
 

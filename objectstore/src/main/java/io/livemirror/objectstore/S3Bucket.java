@@ -1,9 +1,12 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.DiskFile;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -15,24 +18,21 @@ import org.agrona.io.DirectBufferInputStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The S3 requests of the object store, with the SDK's retries and errors as {@link IOException}s. */
 final class S3Bucket implements AutoCloseable {
-    /** Some bytes of an object, and the size of the whole object. */
-    record Range(byte[] bytes, long objectSize) {}
-
+    private static final int COPY_BUFFER_BYTES = 1 << 17;
     private static final int MAX_ATTEMPT_COUNT = 4;
     private static final int MAX_CONNECTION_COUNT = 64;
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
@@ -108,25 +108,60 @@ final class S3Bucket implements AutoCloseable {
                 .asByteArrayUnsafe();
     }
 
-    /** Reads up to {@code length} bytes from {@code offset}. */
-    Range getRange(String key, long offset, int length) throws IOException {
+    /** Writes the bytes from {@code start} to {@code end} of an object to the same positions of {@code target}. */
+    void copyRange(String key, long start, long end, DiskFile target) throws IOException {
+        copyBytes(key, "bytes=%d-%d".formatted(start, end - 1), start, end - start, target);
+    }
+
+    /** Writes the whole chunks among an object's last {@code byteCount} bytes to their positions, and returns the object's size. */
+    long copyTail(String key, long byteCount, DiskFile target) throws IOException {
         try {
-            ResponseBytes<GetObjectResponse> response = call(
-                    key,
-                    () -> client.getObjectAsBytes(request -> request.bucket(settings.bucket())
-                            .key(keyPrefix + key)
-                            .range("bytes=%d-%d".formatted(offset, offset + length - 1))));
-            byte[] bytes = response.asByteArrayUnsafe();
-            String range = response.response().contentRange();
-            return new Range(
-                    bytes, range == null ? bytes.length : Long.parseLong(range.substring(range.indexOf('/') + 1)));
+            return copyBytes(key, "bytes=-" + byteCount, -1, byteCount, target);
         } catch (IOException e) {
-            if (offset == 0
-                    && e.getCause() instanceof S3Exception refusal
-                    && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
-                return new Range(new byte[0], 0);
+            if (e.getCause() instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
+                return 0;
             }
             throw e;
+        }
+    }
+
+    /** A negative {@code start} stands for the object's end. */
+    private long copyBytes(String key, String range, long start, long byteCount, DiskFile target) throws IOException {
+        return call(
+                key,
+                () -> client.getObject(
+                        request -> request.bucket(settings.bucket())
+                                .key(keyPrefix + key)
+                                .range(range),
+                        (response, body) -> {
+                            String served = response.contentRange();
+                            long size = served == null
+                                    ? response.contentLength()
+                                    : Long.parseLong(served.substring(served.indexOf('/') + 1));
+                            long expectedCount = start < 0 ? Math.min(size, byteCount) : byteCount;
+                            if (response.contentLength() != expectedCount) {
+                                throw new IOException("the response to range=%s has %d bytes"
+                                        .formatted(range, response.contentLength()));
+                            }
+                            long first = start < 0 ? size - expectedCount : start;
+                            long skippedCount = start < 0 ? -first & (CachedObject.CHUNK_BYTES - 1) : 0;
+                            copyBody(body, skippedCount, first + skippedCount, expectedCount - skippedCount, target);
+                            return size;
+                        }));
+    }
+
+    private static void copyBody(InputStream body, long skippedCount, long start, long byteCount, DiskFile target)
+            throws IOException {
+        byte[] buffer = new byte[COPY_BUFFER_BYTES];
+        for (long copiedCount = 0; copiedCount < byteCount; copiedCount += buffer.length) {
+            ByteBuffer piece = ByteBuffer.wrap(buffer, 0, (int) Math.min(buffer.length, byteCount - copiedCount));
+            try {
+                body.skipNBytes(copiedCount == 0 ? skippedCount : 0);
+                new DataInputStream(body).readFully(buffer, 0, piece.limit());
+            } catch (IOException e) {
+                throw RetryableException.create("the response ended after %d bytes".formatted(copiedCount), e);
+            }
+            target.write(start + copiedCount, piece);
         }
     }
 

@@ -1,36 +1,49 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.DiskFile;
+import io.livemirror.objectstore.ObjectCache.MappedObject;
+import io.livemirror.objectstore.PartialMapping.Download;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 
 /** An object store in S3. Objects are mapped from a local cache, which uploads fill and parallel ranged reads refill. */
 public final class S3ObjectStore implements ObjectStore {
-    private static final int RANGE_BYTES = 2 << 20;
-    private static final int MAX_PARALLEL_RANGE_COUNT = 4;
+    /** Usually holds all that opening a data file reads. */
+    private static final int METADATA_TAIL_BYTES = 4 * CachedObject.CHUNK_BYTES;
 
     private final S3Bucket bucket;
     private final ObjectCache cache;
-    private final ExecutorService downloads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ObjectFetcher fetcher;
 
     public S3ObjectStore(S3Settings settings, Path cacheDirectory) throws IOException {
         cache = new ObjectCache(cacheDirectory, settings.cacheBytes());
         bucket = new S3Bucket(settings);
+        fetcher = new ObjectFetcher(bucket, cache);
     }
 
     @Override
     public void put(String key, MemorySegment content) throws IOException {
         bucket.put(key, content);
-        cache.put(key, file -> file.append(content));
+        cache.removeObject(key);
+        cache.reserveBytes(content.byteSize());
+        CacheFile file = null;
+        try {
+            file = cache.createFile(key);
+            try (DiskFile target = file.openForWriting()) {
+                target.writePaced(0, content);
+            }
+        } catch (IOException e) {
+            cache.releaseBytes(content.byteSize());
+            if (file != null) {
+                file.deleteFile();
+            }
+            throw e;
+        }
+        cache.addObject(new CachedObject(key, content.byteSize(), file, 0));
     }
 
     @Override
@@ -45,17 +58,31 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public MemorySegment map(String key, Arena arena) throws IOException {
-        MemorySegment mapping = cache.map(key, arena);
-        while (mapping == null) {
-            cache.put(key, file -> download(key, file));
-            mapping = cache.map(key, arena);
+        MappedObject mapped = fetcher.mapObject(key, arena, ObjectFetcher.RANGE_BYTES);
+        fetcher.loadRange(mapped.object(), 0, mapped.object().size, 0);
+        return mapped.segment();
+    }
+
+    @Override
+    public PartialMapping mapOnDemand(String key, Arena arena, Download download) throws IOException {
+        MappedObject mapped = fetcher.mapObject(
+                key, arena, download == Download.IMMEDIATE ? ObjectFetcher.RANGE_BYTES : METADATA_TAIL_BYTES);
+        if (download == Download.IMMEDIATE) {
+            fetcher.fillObject(mapped.object());
+        } else {
+            fetcher.scheduleFill(mapped.object());
         }
-        return mapping;
+        return new CacheMapping(mapped.object(), mapped.segment());
+    }
+
+    @Override
+    public boolean isRemote() {
+        return true;
     }
 
     @Override
     public void invalidate(String key) throws IOException {
-        cache.remove(key);
+        cache.removeObject(key);
     }
 
     @Override
@@ -66,40 +93,55 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public void delete(String key) throws IOException {
         bucket.delete(key);
-        cache.remove(key);
+        cache.removeObject(key);
     }
 
     @Override
     public void close() {
-        downloads.shutdownNow();
+        fetcher.close();
         bucket.close();
     }
 
-    private void download(String key, DirectoryObjectStore.ContentSink file) throws IOException {
-        S3Bucket.Range first = bucket.getRange(key, 0, RANGE_BYTES);
-        Deque<Future<S3Bucket.Range>> pendingRanges = new ArrayDeque<>();
-        file.append(MemorySegment.ofArray(first.bytes()));
-        long nextOffset = first.bytes().length;
-        while (nextOffset < first.objectSize() || !pendingRanges.isEmpty()) {
-            for (;
-                    nextOffset < first.objectSize() && pendingRanges.size() < MAX_PARALLEL_RANGE_COUNT;
-                    nextOffset += RANGE_BYTES) {
-                long offset = nextOffset;
-                pendingRanges.add(downloads.submit(() -> bucket.getRange(key, offset, RANGE_BYTES)));
-            }
-            file.append(
-                    MemorySegment.ofArray(waitForRange(pendingRanges.remove()).bytes()));
-        }
-    }
+    private final class CacheMapping implements PartialMapping {
+        private final CachedObject object;
+        private final MemorySegment segment;
 
-    private static S3Bucket.Range waitForRange(Future<S3Bucket.Range> range) throws IOException {
-        try {
-            return range.get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("a download was interrupted");
+        CacheMapping(CachedObject object, MemorySegment segment) {
+            this.object = object;
+            this.segment = segment;
+        }
+
+        @Override
+        public MemorySegment getSegment() {
+            return segment;
+        }
+
+        @Override
+        public int getGeneration() {
+            cache.recordUse(object);
+            return object.getGeneration();
+        }
+
+        @Override
+        public void loadRange(long start, long end, long readAheadEnd) throws IOException {
+            fetcher.loadRange(object, start, end, readAheadEnd);
+        }
+
+        @Override
+        public boolean reloadRange(long start, long end) throws IOException {
+            fetcher.copyRange(object, new CachedObject.Range(start, end));
+            return true;
+        }
+
+        @Override
+        public void allowEviction(long endOffset, BooleanSupplier hasReaders) {
+            object.putUse(segment.scope(), endOffset, hasReaders);
+        }
+
+        @Override
+        public void retainObject() throws IOException {
+            object.putUse(segment.scope(), 0, () -> true);
+            fetcher.loadRange(object, 0, object.size, 0);
         }
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endpoint the address of an S3-compatible server, or null for AWS
  * @param accessKeyId null to use the AWS SDK's default credential chain
- * @param cacheBytes the bound on local copies of objects that are not in use
+ * @param cacheBytes the bound on local copies of objects
  */
 public record S3Settings(
         String bucket,

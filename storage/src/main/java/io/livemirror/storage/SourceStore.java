@@ -22,7 +22,7 @@ public interface SourceStore extends AutoCloseable {
 
     void dropTable(int tableId);
 
-    /** Returns a table's current definition, or null if it has none. */
+    /** Returns a table's current definition, or null if it has none. Thread-safe. */
     @Nullable
     TableSchema findSchema(int tableId);
 
@@ -32,6 +32,15 @@ public interface SourceStore extends AutoCloseable {
      * nothing becomes visible until {@link #advanceWatermark}.
      */
     void applyBatch(ChangeBatch batch);
+
+    /** Returns whether key lookups often wait for the disk, so that batches should be prefetched. Thread-safe. */
+    boolean isDiskBound();
+
+    /**
+     * Reads, in parallel, the index pages and old values that applying {@code batches} will need, and returns one result
+     * per batch. They need not be saved, nor ever be applied. Blocks; thread-safe. An exception is not fatal.
+     */
+    List<Prefetch> prefetchBatches(List<ChangeBatch> batches);
 
     /**
      * States that all transactions at or below {@code watermark} have been applied. A lower value than the current one

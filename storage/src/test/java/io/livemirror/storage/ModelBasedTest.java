@@ -47,6 +47,7 @@ class ModelBasedTest {
     private Random random;
     private RandomChanges changes;
     private boolean isHorizonStalled;
+    private int prefetchDistance;
 
     private record HeldPin(SnapshotPin pin, List<TableSchema> schemas) {}
 
@@ -69,6 +70,14 @@ class ModelBasedTest {
         assertFinalState();
     }
 
+    /** Results are installed after the deletes, truncations and jobs of the entries in between. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesOracleWhenEntriesArePrefetched(long seed) {
+        prefetchDistance = 40;
+        matchesOracleAtEveryReadableSnapshot(seed);
+    }
+
     private StorageConfiguration createConfiguration(int index) {
         long memoryLimitBytes = random.nextBoolean() ? 64 << 20 : 20_000 + random.nextInt(150_000);
         return new StorageConfiguration(
@@ -88,6 +97,7 @@ class ModelBasedTest {
         } else if (choice < 220) {
             source.publishWatermark(random.nextBoolean());
         } else if (choice < 360) {
+            replica.prefetchEntries(prefetchDistance);
             replica.replayEntries(1 + random.nextInt(12));
         } else if (choice < 560) {
             clock.advanceTime(Duration.ofMillis(random.nextInt(400)));

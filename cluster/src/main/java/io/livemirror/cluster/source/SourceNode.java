@@ -79,6 +79,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 replayExecutor,
                 catchUpExecutor,
                 restoreExecutor,
+                environment.readExecutor(),
                 options.checkpointInterval());
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());
         validator = new BatchValidator(catalogs);

@@ -11,9 +11,7 @@ import io.livemirror.core.type.TypeKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,34 +21,51 @@ import org.jspecify.annotations.Nullable;
 public final class DataFile {
     private final FileContent content;
     private final int rowCount;
-    private final Int2ObjectHashMap<EncodedColumn> columns = new Int2ObjectHashMap<>();
+    private final byte[] footer;
+    private final int[] columnIds;
+    /** Created on first use, because a node has a file per 100,000 rows and reads few columns of most. */
+    private final AtomicReferenceArray<@Nullable FileColumn> columns;
 
-    private final Map<Integer, Extent> sections = new HashMap<>();
-
+    @SuppressWarnings("ByteBufferBackingArray")
     private DataFile(FileContent content, ByteBuffer footer) {
         this.content = content;
+        this.footer = footer.array();
         rowCount = footer.getInt();
-        for (int remainingCount = footer.getInt(); remainingCount > 0; remainingCount--) {
-            int columnId = footer.getInt();
-            DataType type = new DataType(findTypeKind(footer.getInt()), footer.getInt(), footer.getInt());
-            ColumnStatistics statistics = new ColumnStatistics(footer.getLong(), footer.getLong(), footer.get() != 0);
-            Extent dictionary = Extent.readFrom(footer);
-            Extent directory = Extent.readFrom(footer);
-            columns.put(columnId, new FileColumn(content, columnId, type, rowCount, statistics, dictionary, directory));
-        }
-        for (int remainingCount = footer.getInt(); remainingCount > 0; remainingCount--) {
-            sections.put(footer.getInt(), Extent.readFrom(footer));
-        }
+        columnIds = new int[footer.getInt()];
+        Arrays.setAll(columnIds, index -> readFooterAt(index).getInt());
+        columns = new AtomicReferenceArray<>(columnIds.length);
+    }
+
+    /** Returns the footer from a column's entry, or from the end of the last one. */
+    private ByteBuffer readFooterAt(int columnIndex) {
+        return ByteBuffer.wrap(footer)
+                .order(Layouts.ORDER)
+                .position(2 * Integer.BYTES + columnIndex * FileFormat.COLUMN_ENTRY_SIZE);
+    }
+
+    private FileColumn createColumn(int columnIndex) {
+        ByteBuffer entry = readFooterAt(columnIndex);
+        int columnId = entry.getInt();
+        DataType type = new DataType(findTypeKind(entry.getInt()), entry.getInt(), entry.getInt());
+        ColumnStatistics statistics = new ColumnStatistics(entry.getLong(), entry.getLong(), entry.get() != 0);
+        Extent dictionary = Extent.readFrom(entry);
+        return new FileColumn(content, columnId, type, rowCount, statistics, dictionary, Extent.readFrom(entry));
     }
 
     /** Opens the file that fills {@code segment}. {@code name} identifies it in error messages. */
     public static DataFile open(MemorySegment segment, String name) {
+        return open(segment, RangeLoader.COMPLETE, name);
+    }
+
+    /** Opens a file whose bytes {@code loader} fetches on demand. The footer and the sections must not be evicted. */
+    public static DataFile open(MemorySegment segment, RangeLoader loader, String name) {
         // A mapped segment has its own class. One class for files and write buffers keeps the kernels monomorphic.
         FileContent content =
-                new FileContent(segment.isMapped() ? segment.reinterpret(segment.byteSize()) : segment, name);
+                new FileContent(segment.isMapped() ? segment.reinterpret(segment.byteSize()) : segment, loader, name);
         if (segment.byteSize() < FileFormat.TRAILER_SIZE) {
             throw content.createCorruptionError("its %d bytes cannot hold a trailer".formatted(segment.byteSize()));
         }
+        content.loadRange(segment.byteSize() - FileFormat.TRAILER_SIZE, segment.byteSize(), 0);
         ByteBuffer trailer = copyToBuffer(segment.asSlice(segment.byteSize() - FileFormat.TRAILER_SIZE));
         Extent footer = Extent.readFrom(trailer);
         int version = trailer.getInt();
@@ -80,16 +95,41 @@ public final class DataFile {
 
     /** Returns the column with {@code columnId}, or null if the file was written without it. */
     public @Nullable EncodedColumn findColumn(int columnId) {
-        return columns.get(columnId);
+        // Ids count from 1 until a column is dropped.
+        int index =
+                columnId >= 1 && columnId <= columnIds.length && columnIds[columnId - 1] == columnId ? columnId - 1 : 0;
+        while (index < columnIds.length && columnIds[index] != columnId) {
+            index++;
+        }
+        if (index == columnIds.length) {
+            return null;
+        }
+        if (columns.get(index) == null) {
+            columns.compareAndSet(index, null, createColumn(index));
+        }
+        return columns.get(index);
     }
 
     /** Verifies and returns the content of a section. */
     public MemorySegment readSection(int sectionId) {
-        Extent extent = sections.get(sectionId);
-        if (extent == null) {
-            throw content.createCorruptionError("it has no section " + sectionId);
+        return content.verifyExtent(getSectionExtent(sectionId), "section " + sectionId);
+    }
+
+    /** Returns the offset of a section, without reading it. */
+    public long getSectionOffset(int sectionId) {
+        return getSectionExtent(sectionId).offset();
+    }
+
+    private Extent getSectionExtent(int sectionId) {
+        ByteBuffer entries = readFooterAt(columnIds.length);
+        for (int remainingCount = entries.getInt(); remainingCount > 0; remainingCount--) {
+            boolean isMatch = entries.getInt() == sectionId;
+            Extent extent = Extent.readFrom(entries);
+            if (isMatch) {
+                return extent;
+            }
         }
-        return content.verifyExtent(extent, "section " + sectionId);
+        throw content.createCorruptionError("it has no section " + sectionId);
     }
 
     static ByteBuffer copyToBuffer(MemorySegment segment) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A column of a data file. Its heap footprint is one flag per block and a dictionary that the garbage collector may
  * discard. The lazy fields are unsynchronized: a race only repeats a verification.
  */
-final class FileColumn implements EncodedColumn {
+public final class FileColumn implements EncodedColumn {
     private final FileContent content;
     private final int columnId;
     private final DataType type;
@@ -29,7 +29,8 @@ final class FileColumn implements EncodedColumn {
     private @Nullable Directory directory;
     private volatile SoftReference<@Nullable Dictionary> dictionary = new SoftReference<>(null);
 
-    private record Directory(MemorySegment entries, boolean[] verifiedBlocks) {}
+    /** What has been verified while the file had {@code generation}. */
+    private record Directory(MemorySegment entries, boolean[] verifiedBlocks, int generation) {}
 
     FileColumn(
             FileContent content,
@@ -73,7 +74,9 @@ final class FileColumn implements EncodedColumn {
         Directory blocks = getDirectory();
         Extent extent = FileFormat.readBlockExtent(blocks.entries, blockIndex);
         if (!blocks.verifiedBlocks[blockIndex]) {
-            if (!content.hasValidChecksum(extent)) {
+            // A scan needs the rest of the column next, and a lookup does not.
+            boolean isSequential = blockIndex == 0 || blocks.verifiedBlocks[blockIndex - 1];
+            if (!content.loadValidExtent(extent, isSequential ? dictionaryExtent.offset() : 0)) {
                 throw content.createChecksumError(extent, "block %d of column %d".formatted(blockIndex, columnId));
             }
             blocks.verifiedBlocks[blockIndex] = true;
@@ -83,12 +86,27 @@ final class FileColumn implements EncodedColumn {
                 .openBlock(content.segment().asSlice(extent.offset(), extent.size()), dictionarySupplier);
     }
 
+    /** Returns the unverified bytes that a read of any value needs besides its block, so that they can be prefetched. */
+    public MemorySegment locateMetadata() {
+        long start = dictionary.get() == null ? dictionaryExtent.offset() : directoryExtent.offset();
+        return content.segment().asSlice(start, directoryExtent.offset() + directoryExtent.size() - start);
+    }
+
+    /** Returns the unverified block of a row, after fetching it if it is not on the local disk. */
+    public MemorySegment locateBlock(int rowIndex) {
+        Extent extent = FileFormat.readBlockExtent(getDirectory().entries, rowIndex >>> BLOCK_SHIFT);
+        content.loadRange(extent.offset(), extent.offset() + extent.size(), 0);
+        return content.segment().asSlice(extent.offset(), extent.size());
+    }
+
     private Directory getDirectory() {
+        int generation = content.loader().getGeneration();
         Directory loaded = directory;
-        if (loaded == null) {
+        if (loaded == null || loaded.generation != generation) {
             loaded = new Directory(
                     content.verifyExtent(directoryExtent, "the directory of column " + columnId),
-                    new boolean[EncodedColumn.countBlocks(rowCount)]);
+                    new boolean[EncodedColumn.countBlocks(rowCount)],
+                    generation);
             directory = loaded;
         }
         return loaded;

@@ -46,6 +46,12 @@ public interface Disk {
 
     void syncDirectory(Path directory) throws IOException;
 
+    /**
+     * Returns a number that grows when the calling thread causes a transfer to or from a disk, as by a page fault. It is
+     * constant where the system does not count them.
+     */
+    long countThreadTransfers();
+
     /** Returns the free space of the file system that contains {@code directory}. */
     long getUsableBytes(Path directory) throws IOException;
 }

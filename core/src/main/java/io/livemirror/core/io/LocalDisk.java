@@ -114,6 +114,11 @@ final class LocalDisk implements Disk {
     }
 
     @Override
+    public long countThreadTransfers() {
+        return ThreadResourceUsage.countBlocks();
+    }
+
+    @Override
     public long getUsableBytes(Path directory) throws IOException {
         return Files.getFileStore(directory).getUsableSpace();
     }

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
 import io.livemirror.execution.scan.ColumnRange;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AggregateCache {
     /** Row group ids are unique in the process, so all its queries share one cache. */
-    static final AggregateCache SHARED = new AggregateCache(Runtime.getRuntime().maxMemory() / 10, Clock.SYSTEM);
+    static final AggregateCache SHARED = new AggregateCache(HeapShare.AGGREGATE_CACHE.getBytes(), Clock.SYSTEM);
 
     private static final int MAX_QUERY_COUNT = 1024;
     private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(2);

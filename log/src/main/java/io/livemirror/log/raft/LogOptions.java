@@ -1,5 +1,6 @@
 package io.livemirror.log.raft;
 
+import io.livemirror.core.memory.HeapShare;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,15 +19,15 @@ public record LogOptions(
     public static final long MIN_BUDGET_BYTES = 512 << 20;
 
     private static final int HEAP_BYTES_PER_ENTRY = 150;
+    /** A group holds a window for replay and one for replication, and a read adds a part of one to each. */
+    private static final double BODY_BYTES_PER_WINDOW_BYTE = 2.4;
 
-    /** Uses at most a tenth of the heap for headers, and for bodies about as much, which only overload reaches. */
     public static LogOptions createDefault() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
         return new LogOptions(
                 32 << 20,
                 DEFAULT_BUDGET_BYTES,
-                heapBytes / 10 / HEAP_BYTES_PER_ENTRY,
-                heapBytes / 24,
+                HeapShare.LOG_HEADERS.getBytes() / HEAP_BYTES_PER_ENTRY,
+                (long) (HeapShare.LOG_BODIES.getBytes() / BODY_BYTES_PER_WINDOW_BYTE),
                 TimeUnit.MILLISECONDS.toNanos(600));
     }
 

@@ -3,6 +3,7 @@ package io.livemirror.pgwire.session;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.pgwire.ddl.SourceStatements;
 import io.livemirror.pgwire.relation.MetadataCache;
 import io.livemirror.pgwire.security.ScramVerifier;
@@ -28,8 +29,7 @@ public final class SqlService implements AutoCloseable {
     final SqlEnvironment environment;
     final QueryPlanner planner = new CachingQueryPlanner();
     final MetadataCache metadataCache = new MetadataCache();
-    final SessionMemory.Pool memoryPool =
-            new SessionMemory.Pool(Runtime.getRuntime().maxMemory() / 8);
+    final SessionMemory.Pool memoryPool = new SessionMemory.Pool(HeapShare.SQL_SESSIONS.getBytes());
     final SessionRegistry registry;
     final SourceStatements sourceStatements;
     final StatusExchange statusExchange;

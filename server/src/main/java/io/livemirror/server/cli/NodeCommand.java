@@ -1,8 +1,11 @@
 package io.livemirror.server.cli;
 
+import com.sun.management.OperatingSystemMXBean;
+import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.node.NodeLauncher;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -24,6 +27,11 @@ final class NodeCommand implements Callable<Integer> {
         if (checksOnly) {
             System.out.print(config.formatSettings());
         } else {
+            // Only here, because a file can be checked on another machine than the one that it is for.
+            MemoryLayout.checkAvailable(
+                    config.memoryBytes(),
+                    ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                            .getTotalMemorySize());
             NodeLauncher.replaceProcess(NodeLauncher.buildCommand(configFile, config.memoryBytes(), false));
         }
         return 0;

@@ -2,13 +2,14 @@ package io.livemirror.server.config;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.HeapShare;
 
 /**
  * Divides a node's memory bound. What the fields leave is for the JVM itself: code, metadata, stacks and the collector.
  *
- * @param heapBytes the Java heap, which holds queries and batches in flight
+ * @param heapBytes the Java heap, which {@link HeapShare} divides
  * @param networkBytes direct buffers of the network and the write-ahead log
- * @param storageBytes write buffers, primary indexes, bitmaps and deletion chains
+ * @param storageBytes write buffers and the hash tables of primary indexes
  */
 public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes) {
     /** Below this, the heap has too little headroom for a burst of catching up. */
@@ -17,8 +18,8 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes)
     /** What a loaded JVM was measured to need for compiled code, metadata, stacks and compiler arenas. */
     private static final long JVM_BASE_BYTES = 336L << 20;
 
-    /** A busy node keeps about 100 MiB alive, and the concurrent collector needs room beside that during a catch-up. */
-    private static final long MIN_HEAP_BYTES = 256L << 20;
+    /** In a smaller heap, the shares are too small for the write buffers and the log of a few dozen sources. */
+    private static final long MIN_HEAP_BYTES = 384L << 20;
 
     public static MemoryLayout divide(long totalBytes) {
         if (totalBytes < MIN_TOTAL_BYTES) {
@@ -27,13 +28,18 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes)
                     "%dm of memory is below the minimum of %dm".formatted(totalBytes >> 20, MIN_TOTAL_BYTES >> 20));
         }
         long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / 20;
-        long networkBytes = Math.min(usableBytes / 8, 512L << 20);
-        long heapBytes = Math.max(usableBytes * 3 / 8, MIN_HEAP_BYTES);
+        long networkBytes = Math.min(usableBytes / 10, 512L << 20);
+        long heapBytes = Math.max(usableBytes / 2, MIN_HEAP_BYTES);
         return new MemoryLayout(heapBytes, networkBytes, usableBytes - networkBytes - heapBytes);
     }
 
-    /** Returns the part of the heap that queries may reserve. The rest holds batches, history and garbage. */
-    public long getQueryBytes() {
-        return heapBytes * 2 / 5;
+    /** Refuses a bound that the machine or the process's cgroup, which has {@code availableBytes}, cannot hold. */
+    public static void checkAvailable(long totalBytes, long availableBytes) {
+        if (totalBytes > availableBytes) {
+            throw new LivemirrorException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "memory: %dm is more than the %dm that this machine or container has; lower it, and leave room for the page cache"
+                            .formatted(totalBytes >> 20, availableBytes >> 20));
+        }
     }
 }

@@ -13,6 +13,7 @@ import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
 import io.livemirror.connector.postgres.PostgresConnector;
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
@@ -112,7 +113,7 @@ final class Node {
         LOGGER.info("Recovered {} MiB of log", host.getLogBytes() >> 20);
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(
-                        directory.resolve("query-spill"), memory.getQueryBytes(), config.queryThreadCount()),
+                        directory.resolve("query-spill"), HeapShare.QUERIES.getBytes(), config.queryThreadCount()),
                 transport,
                 catalogs::getCatalog,
                 host.getWatermarks(),

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointCoordinator {
     /** Lets a replica that is restoring the previous checkpoint, or adopting its files, map them first. */
     private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Lets each replica adopt the new files, or complete its copies of the old ones for its pins. */
+    private static final long REMOTE_DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** How long a refused checkpoint holds back new flushes, so that it can start once the running ones end. */
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -156,7 +158,8 @@ public final class CheckpointCoordinator {
     private void applyManifest(ObjectName name, Manifest manifest, Set<ObjectName> referencedNames) {
         if (name.uploadTerm() == role.getTermNumber()) {
             pendingDeletions.add(new PendingDeletion(
-                    source.clock().getMonotonicNanos() + DELETION_DELAY_NANOS,
+                    source.clock().getMonotonicNanos()
+                            + (source.objects().isRemote() ? REMOTE_DELETION_DELAY_NANOS : DELETION_DELAY_NANOS),
                     new ObjectName(name.uploadTerm(), manifest.firstRetainedNumber(), name.kind()),
                     referencedNames));
         } else if (role.getTermNumber() == 0) {

@@ -1,5 +1,6 @@
 package io.livemirror.storage.checkpoint;
 
+import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.maintenance.IndexPlanner;
@@ -52,18 +53,17 @@ final class CheckpointRestorer {
         table.setEpochs(stored.epochs());
         List<RowGroup> groups = new ArrayList<>();
         try {
-            for (RangeObject object : stored.files()) {
-                FileData file = FileData.openObject(context.objects(), object.name());
-                groups.add(RowGroup.createForFile(
-                        file, object.firstRowId(), object.endRowId(), manifest.horizon(), object));
-            }
+            context.objects().openObjects(stored.files(), this::openRowGroup, groups::add);
         } finally {
             // After a failure, closing the store unmaps them.
             table.replaceGroups(List.of(), groups);
         }
-        for (RangeObject object : stored.runs()) {
-            table.addRun(IndexRun.openObject(context.objects(), object));
-        }
+        context.objects().openObjects(stored.runs(), run -> IndexRun.openObject(context.objects(), run), table::addRun);
+    }
+
+    private RowGroup openRowGroup(RangeObject object) throws IOException {
+        FileData file = FileData.openObject(context.objects(), object.name(), Download.BACKGROUND);
+        return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), manifest.horizon(), object);
     }
 
     private void applyDeletions() throws IOException {

@@ -2,6 +2,7 @@ package io.livemirror.storage.engine;
 
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
@@ -13,7 +14,10 @@ import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
+import io.livemirror.storage.memory.PageLoader.RecentPages;
 import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.prefetch.BatchPrefetcher;
+import io.livemirror.storage.prefetch.DiskActivity;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
@@ -26,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the tables, the maintenance and the checkpoints of one source. */
 final class LocalSourceStore implements SourceStore {
+    /** Observing a batch costs two system calls. */
+    private static final int OBSERVED_BATCH_INTERVAL = 4;
+
     private final SourceContext context;
     private final StoreListener listener;
     private final SourceTables tables;
@@ -33,11 +40,22 @@ final class LocalSourceStore implements SourceStore {
     private final JobRunner jobs;
     private final MaintenanceScheduler scheduler;
     private final CheckpointCoordinator checkpoints;
+    private final DiskActivity diskActivity;
+    private final BatchPrefetcher prefetcher;
+    private int batchCount;
 
-    LocalSourceStore(SourceContext context, StoreListener listener, Executor background, Semaphore rewritePermits) {
+    LocalSourceStore(
+            SourceContext context,
+            StoreListener listener,
+            Executor background,
+            Semaphore rewritePermits,
+            DiskActivity diskActivity,
+            RecentPages recentPages) {
         this.context = context;
         this.listener = listener;
         tables = new SourceTables(context);
+        this.diskActivity = diskActivity;
+        prefetcher = new BatchPrefetcher(context, tables, recentPages);
         jobs = new JobRunner(context, background, listener::onWorkAvailable, role);
         MaintenanceContext maintenance = new MaintenanceContext(context, jobs, role, rewritePermits);
         scheduler = new MaintenanceScheduler(maintenance, tables);
@@ -66,7 +84,26 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public void applyBatch(ChangeBatch batch) {
+        if (++batchCount % OBSERVED_BATCH_INTERVAL != 0) {
+            tables.applyBatch(batch);
+            return;
+        }
+        long transferCount = diskActivity.beginStep();
         tables.applyBatch(batch);
+        diskActivity.endStep(transferCount);
+    }
+
+    @Override
+    public boolean isDiskBound() {
+        return diskActivity.isDiskBound();
+    }
+
+    @Override
+    public List<Prefetch> prefetchBatches(List<ChangeBatch> batches) {
+        long transferCount = diskActivity.beginStep();
+        List<Prefetch> prefetches = prefetcher.prefetchBatches(batches);
+        diskActivity.endStep(transferCount);
+        return prefetches;
     }
 
     @Override

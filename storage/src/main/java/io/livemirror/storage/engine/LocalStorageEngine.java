@@ -10,9 +10,11 @@ import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.memory.MemoryBudget;
+import io.livemirror.storage.memory.PageLoader.RecentPages;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.SpillDirectory;
+import io.livemirror.storage.prefetch.DiskActivity;
 import io.livemirror.storage.snapshot.SnapshotRegistry;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
@@ -27,11 +29,13 @@ public final class LocalStorageEngine implements StorageEngine {
     public static final int MAX_CONCURRENT_REWRITE_COUNT = 2;
 
     private final StorageConfiguration configuration;
+    private final Disk disk;
     private final ObjectStore objectStore;
     private final Clock clock;
     private final Executor background;
     private final MemoryBudget budget;
     private final SpillDirectory spillDirectory;
+    private final RecentPages recentPages = new RecentPages();
     private final Semaphore rewritePermits = new Semaphore(MAX_CONCURRENT_REWRITE_COUNT);
 
     /** Empties the spill directory. The caller owns {@code background}, which must run every task that it accepts. */
@@ -39,6 +43,7 @@ public final class LocalStorageEngine implements StorageEngine {
             StorageConfiguration configuration, Disk disk, ObjectStore objectStore, Clock clock, Executor background)
             throws IOException {
         this.configuration = configuration;
+        this.disk = disk;
         this.objectStore = objectStore;
         this.clock = clock;
         this.background = background;
@@ -55,7 +60,8 @@ public final class LocalStorageEngine implements StorageEngine {
         SourceObjects objects = new SourceObjects(objectStore, spillDirectory, sourceId);
         SourceContext context =
                 new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
-        LocalSourceStore store = new LocalSourceStore(context, listener, background, rewritePermits);
+        LocalSourceStore store = new LocalSourceStore(
+                context, listener, background, rewritePermits, new DiskActivity(disk), recentPages);
         try {
             if (checkpointName != null) {
                 store.restoreCheckpoint(checkpointName);

@@ -1,5 +1,6 @@
 package io.livemirror.storage.history;
 
+import io.livemirror.core.memory.HeapShare;
 import org.agrona.concurrent.ManyToManyConcurrentArrayQueue;
 
 /**
@@ -9,9 +10,8 @@ import org.agrona.concurrent.ManyToManyConcurrentArrayQueue;
 final class ChunkArrayPool {
     static final int MAX_ENTRY_COUNT = 1024;
 
-    /** No budget counts these arrays of 16 KiB, so they take about 1/64 of the heap at most. */
     private static final int MAX_POOLED_ARRAY_COUNT =
-            Math.clamp(Runtime.getRuntime().maxMemory() >> 20, 16, 1024);
+            Math.clamp(HeapShare.HISTORY_ARRAY_POOL.getBytes() / (2 * MAX_ENTRY_COUNT * Long.BYTES), 16, 1024);
 
     private static final ManyToManyConcurrentArrayQueue<long[]> ARRAYS =
             new ManyToManyConcurrentArrayQueue<>(MAX_POOLED_ARRAY_COUNT);

@@ -175,6 +175,12 @@ public final class KeyCoder {
 
     /** Returns whether a stored row has the normalized key at {@code keyIndex}. */
     public boolean hasStoredKey(RowData data, int rowIndex, ColumnVector[] keys, int keyIndex) {
+        try (RowData reader = data.openReader()) {
+            return hasKeyValues(reader, rowIndex, keys, keyIndex);
+        }
+    }
+
+    private boolean hasKeyValues(RowData data, int rowIndex, ColumnVector[] keys, int keyIndex) {
         for (int index = 0; index < keys.length; index++) {
             ColumnSchema column = columns.get(index);
             if (ValueOrder.isIdentity(column.type())) {

@@ -68,6 +68,11 @@ final class RunPartition {
         return getEntryAddress(entryCount);
     }
 
+    long getFilterWordAddress(long hash) {
+        return directoryAddress
+                - (long) (filterWordCount - CodeHashes.getFilterWordIndex(hash, filterWordCount)) * Long.BYTES;
+    }
+
     /** The 32 bits at this address are the indexes of the bucket's first entry and of the next bucket's. */
     long getDirectoryAddress(int bucket) {
         return directoryAddress + (long) bucket * Short.BYTES;

@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;
@@ -64,7 +65,8 @@ public final class FileWriteTask extends RowGroupReplacement {
         ObjectName name =
                 objects.uploadObject(output, term, isRewrite ? ObjectName.Kind.REWRITE : ObjectName.Kind.FLUSH);
         RangeObject object = new RangeObject(name, firstRowId, endRowId, timestamp);
-        return RowGroup.createForFile(FileData.openObject(objects, name), firstRowId, endRowId, timestamp, object);
+        return RowGroup.createForFile(
+                FileData.openObject(objects, name, Download.IMMEDIATE), firstRowId, endRowId, timestamp, object);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.IndexRunWriter;
 import io.livemirror.storage.index.KeyCoder;
@@ -23,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds one run to a table's primary index: built from key columns, merged from other runs, or adopted. */
 public final class IndexRunTask implements Task {
-    private static final long HEAP_BYTES_PER_SORT = 192L << 20;
+    private static final long HEAP_BYTES_PER_SORT = 32L << 20;
     /** A build sorts on the heap, and a bulk load makes every table start one at once. */
     private static final Semaphore SORT_PERMITS =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SORT, 1, 3));
+            new Semaphore(Math.clamp(HeapShare.INDEX_SORTS.getBytes() / HEAP_BYTES_PER_SORT, 1, 3));
 
     private final TableStore table;
     private final RunSupplier supplier;

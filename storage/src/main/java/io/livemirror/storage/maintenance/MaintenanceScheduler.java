@@ -48,6 +48,7 @@ public final class MaintenanceScheduler {
     private final SequencedSet<TableEntry> dueEntries = new LinkedHashSet<>();
     private final JobSlot historySpillSlot;
     private final JobSlot bufferSpillSlot;
+    private final JobSlot retentionSlot;
     private long checkpointTimestamp = Long.MAX_VALUE;
     private long lastRoundNanos;
     private long roundCount;
@@ -81,6 +82,7 @@ public final class MaintenanceScheduler {
         source = context.source();
         historySpillSlot = new JobSlot(context, this::requestRound);
         bufferSpillSlot = new JobSlot(context, this::startBufferSpill);
+        retentionSlot = new JobSlot(context, this::startFileRetention);
         lastRoundNanos = source.clock().getMonotonicNanos();
     }
 
@@ -151,6 +153,7 @@ public final class MaintenanceScheduler {
             historyBytes +=
                     new HistoryCollector(source, source.snapshots().capturePins()).collectRetiredGroups(retiredGroups);
             startBufferSpill();
+            startFileRetention();
         }
         accountHistory(historyBytes);
         startHistorySpill(nowNanos);
@@ -223,6 +226,14 @@ public final class MaintenanceScheduler {
                 bufferSpillSlot.submitTask(new BufferSpillTask(source, retired.group()));
                 return;
             }
+        }
+    }
+
+    private void startFileRetention() {
+        long nowNanos = source.clock().getMonotonicNanos();
+        if (source.objects().isRemote() && retentionSlot.isReady(nowNanos)) {
+            retentionSlot.submitTask(FileRetentionTask.findTask(
+                    source.snapshots().getRetiredParts().listGroups(), nowNanos));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.livemirror.storage.memory;
 
 import io.livemirror.core.io.PacedCloser;
+import io.livemirror.objectstore.PartialMapping;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -18,6 +19,7 @@ public final class Mapping implements AutoCloseable {
     private static final PacedCloser CLOSER = new PacedCloser("file-unmapping", 16_384);
 
     private final MemorySegment segment;
+    private final PartialMapping content;
     private final CompletableFuture<Boolean> closeSignal;
     private final CompletableFuture<Void> unmapped;
 
@@ -26,19 +28,32 @@ public final class Mapping implements AutoCloseable {
         MemorySegment mapFile(Arena arena) throws IOException;
     }
 
-    private Mapping(MemorySegment segment, CompletableFuture<Boolean> closeSignal, CompletableFuture<Void> unmapped) {
-        this.segment = segment;
+    /** Maps an object, whose bytes may be fetched on demand, into an arena. */
+    public interface PartialMapper {
+        PartialMapping mapObject(Arena arena) throws IOException;
+    }
+
+    private Mapping(PartialMapping content, CompletableFuture<Boolean> closeSignal, CompletableFuture<Void> unmapped) {
+        MemorySegment confined = content.getSegment();
+        segment = NativeMemory.getSegment(confined.address(), confined.byteSize());
+        this.content = content;
         this.closeSignal = closeSignal;
         this.unmapped = unmapped;
     }
 
     public static Mapping create(Mapper mapper) throws IOException {
-        CompletableFuture<MemorySegment> mapped = new CompletableFuture<>();
+        return createPartial(arena -> {
+            MemorySegment segment = mapper.mapFile(arena);
+            return () -> segment;
+        });
+    }
+
+    public static Mapping createPartial(PartialMapper mapper) throws IOException {
+        CompletableFuture<PartialMapping> mapped = new CompletableFuture<>();
         CompletableFuture<Boolean> closeSignal = new CompletableFuture<>();
         Runnable owner = () -> {
             try (Arena arena = Arena.ofConfined()) {
-                MemorySegment confined = mapper.mapFile(arena);
-                mapped.complete(NativeMemory.getSegment(confined.address(), confined.byteSize()));
+                mapped.complete(mapper.mapObject(arena));
                 closeSignal.join();
             } catch (Throwable e) {
                 mapped.completeExceptionally(e);
@@ -57,6 +72,11 @@ public final class Mapping implements AutoCloseable {
 
     public MemorySegment getSegment() {
         return segment;
+    }
+
+    /** Returns what loads the segment's ranges. Its own segment is confined to another thread. */
+    public PartialMapping getContent() {
+        return content;
     }
 
     /** Unmaps the file in the background. Reading the segment afterwards is undefined. */

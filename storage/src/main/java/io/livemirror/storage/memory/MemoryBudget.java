@@ -1,5 +1,6 @@
 package io.livemirror.storage.memory;
 
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.storage.MemoryUsage;
 import java.util.concurrent.Executor;
 
@@ -15,6 +16,8 @@ public final class MemoryBudget implements AutoCloseable {
     private static final long MAX_RESERVE_BYTES = 64 << 20;
 
     private final long limitBytes;
+    private final long bufferHeapLimitBytes;
+    private final long historyLimitBytes;
     private final PagePool pages;
     private final MemoryAccount bufferAccount;
     private final MemoryAccount bufferHeapAccount;
@@ -39,6 +42,8 @@ public final class MemoryBudget implements AutoCloseable {
 
     public MemoryBudget(long limitBytes, Executor background) {
         this.limitBytes = limitBytes;
+        bufferHeapLimitBytes = Math.min(limitBytes / BUFFER_HEAP_LIMIT_DIVISOR, HeapShare.WRITE_BUFFERS.getBytes());
+        historyLimitBytes = Math.min(limitBytes / HISTORY_LIMIT_DIVISOR, HeapShare.HISTORY.getBytes());
         pages = new PagePool(background, Math.min(limitBytes / 32, MAX_RESERVE_BYTES));
         bufferAccount = new MemoryAccount(pages);
         bufferHeapAccount = new MemoryAccount(pages);
@@ -66,7 +71,7 @@ public final class MemoryBudget implements AutoCloseable {
         long heapBytes = bufferHeapAccount.getUsedBytes();
         long totalBytes = heapBytes + bufferAccount.getUsedBytes() + indexAccount.getUsedBytes();
         double fraction =
-                Math.max(totalBytes / ACCOUNTED_SHARE, (double) BUFFER_HEAP_LIMIT_DIVISOR * heapBytes) / limitBytes;
+                Math.max(totalBytes / ACCOUNTED_SHARE / limitBytes, (double) heapBytes / bufferHeapLimitBytes);
         if (fraction >= 1) {
             return Pressure.EXHAUSTED;
         }
@@ -74,7 +79,7 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     public boolean isHistoryOverLimit() {
-        return historyAccount.getUsedBytes() > limitBytes / HISTORY_LIMIT_DIVISOR;
+        return historyAccount.getUsedBytes() > historyLimitBytes;
     }
 
     public MemoryUsage getUsage() {

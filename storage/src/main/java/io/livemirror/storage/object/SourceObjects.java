@@ -2,16 +2,30 @@ package io.livemirror.storage.object;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.memory.Mapping;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** The objects of one source, under {@code sources/ID/}. All methods block and are thread-safe. */
 public final class SourceObjects {
+    private static final int MAX_PARALLEL_OPEN_COUNT = 8;
+
     private final ObjectStore objectStore;
     private final SpillDirectory spillDirectory;
     private final String prefix;
+
+    /** Opens one data file or index run. */
+    public interface Opener<T> {
+        T openObject(RangeObject object) throws IOException;
+    }
 
     public SourceObjects(ObjectStore objectStore, SpillDirectory spillDirectory, int sourceId) {
         this.objectStore = objectStore;
@@ -35,7 +49,55 @@ public final class SourceObjects {
 
     /** Maps an object and passes the mapping to {@code parser}, whose result owns it. */
     public <T> T openObject(ObjectName name, Function<Mapping, T> parser) throws IOException {
-        Mapping mapping = Mapping.create(arena -> objectStore.map(formatKey(name), arena));
+        return parseObject(name, Mapping.create(arena -> objectStore.map(formatKey(name), arena)), parser);
+    }
+
+    /** Like {@link #openObject}, for a parser that loads each range before it reads it. */
+    public <T> T openOnDemand(ObjectName name, Download download, Function<Mapping, T> parser) throws IOException {
+        return parseObject(
+                name,
+                Mapping.createPartial(arena -> objectStore.mapOnDemand(formatKey(name), arena, download)),
+                parser);
+    }
+
+    /**
+     * Opens {@code objects}, in parallel if the store is remote, and passes the results to {@code consumer} in order. After
+     * a failure it still passes those that were opened, so that the caller can close them.
+     */
+    public <T> void openObjects(List<RangeObject> objects, Opener<T> opener, Consumer<T> consumer) throws IOException {
+        if (!isRemote()) {
+            for (RangeObject object : objects) {
+                consumer.accept(opener.openObject(object));
+            }
+            return;
+        }
+        AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+        objects.stream()
+                .gather(Gatherers.mapConcurrent(MAX_PARALLEL_OPEN_COUNT, object -> tryOpen(object, opener, failure)))
+                .forEachOrdered(result -> result.ifPresent(consumer));
+        switch (failure.get()) {
+            case null -> {}
+            case IOException e -> throw e;
+            case Exception e -> throw (RuntimeException) e;
+        }
+    }
+
+    private static <T> Optional<T> tryOpen(
+            RangeObject object, Opener<T> opener, AtomicReference<@Nullable Exception> failure) {
+        try {
+            return failure.get() == null ? Optional.of(opener.openObject(object)) : Optional.empty();
+        } catch (IOException | RuntimeException e) {
+            failure.compareAndSet(null, e);
+            return Optional.empty();
+        }
+    }
+
+    /** Returns whether a mapped data file can still need its object. */
+    public boolean isRemote() {
+        return objectStore.isRemote();
+    }
+
+    private <T> T parseObject(ObjectName name, Mapping mapping, Function<Mapping, T> parser) throws IOException {
         try {
             return parser.apply(mapping);
         } catch (LivemirrorException e) {

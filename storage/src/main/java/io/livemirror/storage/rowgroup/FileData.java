@@ -7,14 +7,15 @@ import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.memory.Mapping;
 import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +29,47 @@ public final class FileData extends RowData {
     private final DataFile file;
     private final RowIdMap rowIds;
     private final int schemaVersion;
+    private volatile boolean needsObject;
 
     /** Opens the file in {@code mapping}, which it then owns. */
     public FileData(Mapping mapping, String name) {
         this.mapping = mapping;
         // A page fault normally reads megabytes around it, which suits only the columns.
         NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.RANDOM_ACCESS);
-        file = DataFile.open(mapping.getSegment(), name);
-        MemorySegment rowIdSection = file.readSection(ROW_IDS_SECTION);
-        rowIds = RowIdMap.openMap(rowIdSection);
+        file = DataFile.open(mapping.getSegment(), mapping.getContent(), name);
+        long columnBytes = file.getSectionOffset(ROW_IDS_SECTION);
+        // Without this, verifying the row ids would wait for the disk once per page.
+        NativeMemory.adviseSegment(mapping.getSegment().asSlice(columnBytes), NativeMemory.Advice.WILL_NEED);
+        rowIds = RowIdMap.openMap(file.readSection(ROW_IDS_SECTION));
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).get(Layouts.INT, 0);
-        long columnBytes = rowIdSection.address() - mapping.getSegment().address();
         NativeMemory.adviseSegment(mapping.getSegment().asSlice(0, columnBytes), NativeMemory.Advice.NORMAL_ACCESS);
     }
 
-    public static FileData openObject(SourceObjects objects, ObjectName name) throws IOException {
-        return objects.openObject(name, mapping -> new FileData(mapping, objects.formatKey(name)));
+    /** Opens an object. The cache of a remote store may evict its columns whenever they have no reader. */
+    public static FileData openObject(SourceObjects objects, ObjectName name, Download download) throws IOException {
+        return objects.openOnDemand(name, download, mapping -> {
+            FileData data = new FileData(mapping, objects.formatKey(name));
+            data.needsObject = objects.isRemote();
+            mapping.getContent().allowEviction(data.file.getSectionOffset(ROW_IDS_SECTION), data::mayHaveReaders);
+            return data;
+        });
+    }
+
+    /** Returns whether a read can fetch from the object store. */
+    public boolean needsObject() {
+        return needsObject;
+    }
+
+    /** Fetches the whole file and keeps it on the local disk until it is freed. Blocks. */
+    public void retainLocally() throws IOException {
+        try {
+            mapping.getContent().retainObject();
+            needsObject = false;
+        } catch (NoSuchFileException e) {
+            // No later attempt can succeed.
+            needsObject = false;
+            throw e;
+        }
     }
 
     /** Writes {@code selections}, which hold at least one row, as one data file with the columns of {@code schema}. */

@@ -220,7 +220,7 @@ public final class RowGroup {
         }
     }
 
-    /** Returns the columns without a reference, which is enough on the replay thread. */
+    /** Returns the columns without a reference, which on the replay thread is enough for all but reading their values. */
     public RowData getData() {
         return data;
     }
@@ -229,13 +229,13 @@ public final class RowGroup {
     public void replaceData(RowData copy) {
         RowData previous = data;
         data = copy;
-        previous.releaseReference();
+        previous.releaseOwnership();
     }
 
     /** Frees the row group, which no pin can read. Open readers keep the columns. */
     public void releaseResources() {
         chain.clearEntries();
-        data.releaseReference();
+        data.releaseOwnership();
     }
 
     /** Ends the range of a write buffer at {@code nextRowId}, unless it ends earlier. */

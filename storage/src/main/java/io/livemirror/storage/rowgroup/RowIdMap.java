@@ -2,6 +2,7 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.storage.memory.PageLoader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -116,6 +117,17 @@ public final class RowIdMap {
     public long getWordAddress(long rowId) {
         int wordIndex = (int) ((rowId - firstRowId) >>> IDS_PER_WORD_SHIFT);
         return wordsAddress + (long) Math.max(0, Math.min(wordIndex, wordCount - 1)) * Long.BYTES;
+    }
+
+    /** Requests the pages that {@link #findRowIndex} needs for {@code rowId}, and returns whether to wait for them. */
+    public boolean requestPage(long rowId, PageLoader pages) {
+        long wordIndex = (rowId - firstRowId) >>> IDS_PER_WORD_SHIFT;
+        return switch (layout) {
+            case CONSECUTIVE -> false;
+            case RANKED_BITMAP ->
+                wordIndex < wordCount && pages.requestRange(wordsAddress + wordIndex * Long.BYTES, Long.BYTES);
+            case SORTED_ARRAY -> pages.requestRange(wordsAddress, (long) wordCount * Long.BYTES);
+        };
     }
 
     /** Returns the number of rows whose id is below {@code rowId}. */

@@ -114,7 +114,8 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         return views;
     }
 
-    private @Nullable TableVersion findTable(int tableId) {
+    /** Returns the table's structure at the time of the pin, whose files stay mapped until it is closed. */
+    public @Nullable TableVersion findTable(int tableId) {
         SourceVersion pinned = Objects.requireNonNull(version);
         TableVersion table = pinned.tables().get(tableId);
         if (table == null && pinned.droppedTableIds().contains(tableId)) {

@@ -6,9 +6,10 @@ import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.SourceStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of one source, and the state that replay derives from its log. For the replay thread. */
@@ -16,7 +17,7 @@ public final class SourceTables {
     private static final ThreadLocal<ChangeReplayer> REPLAYERS = ThreadLocal.withInitial(ChangeReplayer::new);
 
     private final SourceContext context;
-    private final Int2ObjectHashMap<TableStore> tablesById = new Int2ObjectHashMap<>();
+    private final Map<Integer, TableStore> tablesById = new ConcurrentHashMap<>();
     private final AtomicLong anomalyCount = new AtomicLong();
     private final AtomicLong fileBytes = new AtomicLong();
     private final List<TableStore> changedTables = new ArrayList<>();
@@ -35,6 +36,7 @@ public final class SourceTables {
         return tables;
     }
 
+    /** Thread-safe. */
     public @Nullable TableStore findTable(int tableId) {
         return tablesById.get(tableId);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SpillDirectory;
@@ -75,6 +76,43 @@ class IndexRunTest {
             assertThat(foundOffsets)
                     .isEqualTo(LongStream.range(0, rowCount)
                             .filter(offset -> offset % 3 != 0)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void coldSearchListsEveryEntryOfACodeInOverlappingRuns(Codes codes, @TempDir Path directory) throws IOException {
+        int newerOffset = RUN_ROW_COUNT / 2;
+        try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
+                IndexRun older = writeRun(spills, codes, 0);
+                IndexRun newer = writeRun(spills, codes, newerOffset)) {
+            PageLoader pages = new PageLoader(new PageLoader.RecentPages(), 0);
+            List<Long> foundOffsets = new ArrayList<>();
+            for (long code : LongStream.range(0, 2L * RUN_ROW_COUNT)
+                    .map(codes.function)
+                    .distinct()
+                    .toArray()) {
+                ColdRunSearch search = new ColdRunSearch(new IndexRun[] {older, newer}, code, code % 3 == 0);
+                for (long rowId = search.findNextRowId(pages);
+                        rowId != ColdRunSearch.FINISHED;
+                        rowId = search.findNextRowId(pages)) {
+                    if (rowId == ColdRunSearch.SUSPENDED) {
+                        pages.waitForRanges();
+                    } else {
+                        assertThat(codes.function.applyAsLong(rowId - FIRST_ROW_ID))
+                                .isEqualTo(code);
+                        foundOffsets.add(rowId - FIRST_ROW_ID);
+                    }
+                }
+            }
+            foundOffsets.sort(null);
+            assertThat(foundOffsets)
+                    .isEqualTo(LongStream.concat(
+                                    LongStream.range(0, RUN_ROW_COUNT),
+                                    LongStream.range(newerOffset, newerOffset + RUN_ROW_COUNT))
+                            .sorted()
                             .boxed()
                             .toList());
         }

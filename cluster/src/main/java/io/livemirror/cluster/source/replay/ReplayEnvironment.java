@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param replayExecutor runs the single-writer work of the stores that are up to date, which never blocks
  * @param catchUpExecutor runs that work at a low priority, for a store that is catching up
  * @param restoreExecutor runs blocking object store calls
+ * @param prefetchExecutor runs blocking reads of the local disk
  * @param checkpointInterval how often a source with changes writes a checkpoint
  */
 public record ReplayEnvironment(
@@ -22,4 +23,5 @@ public record ReplayEnvironment(
         Executor replayExecutor,
         Executor catchUpExecutor,
         Executor restoreExecutor,
+        Executor prefetchExecutor,
         Duration checkpointInterval) {}

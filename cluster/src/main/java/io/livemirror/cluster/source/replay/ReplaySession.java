@@ -36,6 +36,7 @@ public final class ReplaySession {
     private final SteadyClock clock;
     private final Replayer replayer;
     private final EntryReader reader;
+    private final EntryPrefetcher prefetcher;
     private final CheckpointSchedule schedule;
     private final Queue<Upload> uploads = new ArrayDeque<>();
     private final @Nullable String restoredName;
@@ -65,6 +66,7 @@ public final class ReplaySession {
         log = group.getLog();
         clock = environment.clock();
         reader = group.createReader();
+        prefetcher = new EntryPrefetcher(group, environment);
         schedule = new CheckpointSchedule(environment, committed, group);
         restoredName = committed.findCheckpointName();
         catchUpIndex = committed.getBoundaryIndex();
@@ -86,7 +88,8 @@ public final class ReplaySession {
             return;
         }
         updateUploader(tail);
-        feedEntries(tail);
+        long prefetchedIndex = prefetcher.advancePrefetch(store, tail, fedIndex, appliedIndex);
+        feedEntries(tail, Math.min(prefetchedIndex, committed.getBoundaryIndex()));
         if (clock.getMicros() >= nextTickMicros) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
             replayer.tick(horizonMicros, schedule.isDue() && uploadTerm > 0);
@@ -161,10 +164,9 @@ public final class ReplaySession {
         }
     }
 
-    private void feedEntries(@Nullable LogTail tail) {
-        while (fedIndex < committed.getBoundaryIndex()
-                && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
-            List<LogEntry> entries = reader.read(fedIndex + 1, committed.getBoundaryIndex(), group.getWindowBytes());
+    private void feedEntries(@Nullable LogTail tail, long lastIndex) {
+        while (fedIndex < lastIndex && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
+            List<LogEntry> entries = reader.read(fedIndex + 1, lastIndex, group.getWindowBytes());
             if (entries.isEmpty()) {
                 return;
             }
@@ -174,14 +176,26 @@ public final class ReplaySession {
                 if (!logEntry.membership()) {
                     SourceEntry entry = SourceEntryCodec.decode(logEntry.header());
                     if (!isSkipped(entry)) {
-                        ChangeBatch decoded = tail == null ? null : tail.takeDecoded(fedIndex);
-                        items.add(new Replayer.Item(fedIndex, entry, logEntry.body(), decoded, fedIndex == uploadTerm));
+                        items.add(createItem(entry, logEntry, tail));
                     }
                     fedState = fedState.apply(entry);
                 }
             }
             replayer.submit(new Replayer.Work(items, fedIndex, fedState));
         }
+    }
+
+    private Replayer.Item createItem(SourceEntry entry, LogEntry logEntry, @Nullable LogTail tail) {
+        EntryPrefetcher.Result prefetched = prefetcher.takeResult(fedIndex, logEntry.term());
+        ChangeBatch decoded =
+                prefetched != null ? prefetched.batch() : tail == null ? null : tail.takeDecoded(fedIndex);
+        return new Replayer.Item(
+                fedIndex,
+                entry,
+                logEntry.body(),
+                decoded,
+                prefetched == null ? null : prefetched.prefetch(),
+                fedIndex == uploadTerm);
     }
 
     /** Returns whether the entry at {@code fedIndex} is an abandoned fragment, or a checkpoint that the store has. */

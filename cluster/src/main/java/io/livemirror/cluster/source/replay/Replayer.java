@@ -9,6 +9,7 @@ import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.DecodeArrays;
+import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class Replayer implements StoreListener {
             SourceEntry entry,
             byte[] body,
             @Nullable ChangeBatch decodedBody,
+            @Nullable Prefetch prefetch,
             boolean assignsThisStore) {}
 
     /** The entries to apply up to {@code lastIndex}, after which the log has {@code state}. */
@@ -182,6 +184,9 @@ final class Replayer implements StoreListener {
 
     private void applyWork(SourceStore openStore, Work work) {
         for (Item item : work.items()) {
+            if (item.prefetch() != null) {
+                item.prefetch().install();
+            }
             applyItem(openStore, item);
         }
         SourceState state = work.state();

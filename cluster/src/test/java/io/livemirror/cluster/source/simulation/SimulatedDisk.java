@@ -22,6 +22,7 @@ final class SimulatedDisk implements Disk {
     private final SortedMap<Path, Content> durableFiles = new TreeMap<>();
     private boolean failsNextWrite;
     private boolean failsNextSync;
+    private long transferQueryCount;
 
     private static final class Content {
         byte[] bytes = new byte[0];
@@ -136,6 +137,13 @@ final class SimulatedDisk implements Disk {
     public void syncDirectory(Path directory) {
         durableFiles.keySet().removeIf(path -> directory.equals(path.getParent()));
         listFiles(directory).forEach(path -> durableFiles.put(path, files.get(path)));
+    }
+
+    @Override
+    public long countThreadTransfers() {
+        // Bursts of transfers turn prefetching on. They use no random numbers, which would change every seed's
+        // schedule.
+        return ++transferQueryCount % 256 < 64 ? transferQueryCount : 0;
     }
 
     @Override

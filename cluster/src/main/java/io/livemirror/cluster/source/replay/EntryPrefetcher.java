@@ -1,0 +1,149 @@
+package io.livemirror.cluster.source.replay;
+
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.ingest.LogTail;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.log.raft.EntryReader;
+import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.storage.Prefetch;
+import io.livemirror.storage.SourceStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * While a store's key lookups wait for the disk, prefetches each entry as soon as it is appended, so that the reads
+ * overlap its replication and the replay of earlier entries. One task runs at a time and takes all waiting entries, so
+ * the disk's queue deepens with the backlog. For the log thread.
+ */
+final class EntryPrefetcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EntryPrefetcher.class);
+    /**
+     * The entries that are decoded but not applied, about 5,000 changes. Decoded, they are several times as large. A task
+     * takes a quarter of them, and holds back the replay of its first entry until its last one is done.
+     */
+    private static final int WINDOW_BYTES = 256 << 10;
+
+    private final RaftGroup group;
+    private final GroupLog log;
+    private final ReplayEnvironment environment;
+    private final EntryReader reader;
+    private final Queue<Result> results = new ArrayDeque<>();
+    private long completedIndex;
+    private boolean running;
+
+    /** The decoded body of the entry with {@code index} and {@code term}, and what was found for it. */
+    record Result(long index, long term, ChangeBatch batch, Prefetch prefetch) {}
+
+    private record Request(
+            long index, LogEntry entry, @Nullable ChangeBatch decoded) {}
+
+    EntryPrefetcher(RaftGroup group, ReplayEnvironment environment) {
+        this.group = group;
+        this.environment = environment;
+        log = group.getLog();
+        reader = group.createReader();
+    }
+
+    /** Starts a task if one is due, and returns the last entry that replay should be given. */
+    long advancePrefetch(SourceStore store, @Nullable LogTail tail, long fedIndex, long appliedIndex) {
+        if (!running) {
+            if (!store.isDiskBound()) {
+                return Long.MAX_VALUE;
+            }
+            // A new leader can replace entries that were not saved.
+            completedIndex = Math.max(fedIndex, Math.min(completedIndex, log.getLastIndex()));
+            if (completedIndex < log.getLastIndex() && log.countBytes(appliedIndex, completedIndex) < WINDOW_BYTES) {
+                startTask(store, tail);
+            }
+        }
+        return completedIndex;
+    }
+
+    /** Returns the result for a saved entry, if there is one, and discards those of earlier entries. */
+    @Nullable
+    Result takeResult(long index, long term) {
+        Result taken = null;
+        while (!results.isEmpty() && results.element().index() <= index) {
+            Result next = results.remove();
+            taken = next.index() == index && next.term() == term ? next : taken;
+        }
+        return taken;
+    }
+
+    private void startTask(SourceStore store, @Nullable LogTail tail) {
+        List<Request> requests = new ArrayList<>();
+        long index = completedIndex;
+        for (LogEntry entry : reader.read(index + 1, log.getLastIndex(), WINDOW_BYTES)) {
+            index++;
+            if (!entry.membership()
+                    && SourceEntryCodec.decode(entry.header()) instanceof SourceEntry.Changes changes
+                    && changes.startIndex() < changes.endIndex()) {
+                requests.add(new Request(index, entry, tail == null ? null : tail.takeDecoded(index)));
+            }
+        }
+        long lastIndex = index;
+        if (requests.isEmpty()) {
+            if (lastIndex > completedIndex) {
+                finishTask(List.of(), lastIndex);
+            }
+            return;
+        }
+        running = true;
+        environment.prefetchExecutor().execute(() -> {
+            List<Result> taskResults = prefetchEntries(store, requests);
+            environment.logExecutor().execute(() -> finishTask(taskResults, lastIndex));
+        });
+    }
+
+    private void finishTask(List<Result> taskResults, long lastIndex) {
+        running = false;
+        results.addAll(taskResults);
+        completedIndex = lastIndex;
+        group.markChanged();
+    }
+
+    private List<Result> prefetchEntries(SourceStore store, List<Request> requests) {
+        try {
+            List<ChangeBatch> batches =
+                    requests.stream().map(request -> decodeBody(store, request)).toList();
+            List<Prefetch> prefetches = store.prefetchBatches(batches);
+            List<Result> taskResults = new ArrayList<>();
+            for (int offset = 0; offset < requests.size(); offset++) {
+                Request request = requests.get(offset);
+                taskResults.add(new Result(
+                        request.index(), request.entry().term(), batches.get(offset), prefetches.get(offset)));
+            }
+            return taskResults;
+        } catch (RuntimeException e) {
+            // A table is being changed, or a file is unreadable. Replay then reads what it needs, and reports any
+            // error.
+            LOGGER.debug("Skipped a prefetch of sourceId={}: {}", group.getGroupId(), e.toString());
+            return List.of();
+        }
+    }
+
+    private static ChangeBatch decodeBody(SourceStore store, Request request) {
+        if (request.decoded() != null) {
+            return request.decoded();
+        }
+        // The decoder drops the changes of a table without a schema, which an entry before this one may yet define.
+        return ChangeBatchCodec.decode(ByteBuffer.wrap(request.entry().body()), (tableId, _) -> {
+            TableSchema schema = store.findSchema(tableId);
+            if (schema == null) {
+                throw new IllegalStateException("tableId=%d is not defined".formatted(tableId));
+            }
+            return schema;
+        });
+    }
+}

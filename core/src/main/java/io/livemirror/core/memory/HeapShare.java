@@ -1,0 +1,45 @@
+package io.livemirror.core.memory;
+
+/**
+ * Every bounded user of a node's heap. They divide what is left after the classes' own data and the garbage collector's
+ * headroom, so the heap holds all of them at their bounds at once.
+ */
+public enum HeapShare {
+    QUERIES(35),
+    /** The last, incomplete block of each column of a write buffer. */
+    WRITE_BUFFERS(18),
+    INDEX_SORTS(10),
+    AGGREGATE_CACHE(9),
+    HISTORY(8),
+    LOG_BODIES(7),
+    LOG_HEADERS(6),
+    SQL_SESSIONS(6),
+    /** Unused arrays that are kept for new history. */
+    HISTORY_ARRAY_POOL(1);
+
+    /** What an idle node keeps alive, and its threads' scratch space. */
+    private static final long BASE_BYTES = 64L << 20;
+    /** A concurrent collector needs room for what is allocated while it runs. */
+    private static final int HEADROOM_DIVISOR = 5;
+
+    private final int weight;
+
+    HeapShare(int weight) {
+        this.weight = weight;
+    }
+
+    /** Returns the bound in this JVM. */
+    public long getBytes() {
+        return computeBytes(Runtime.getRuntime().maxMemory());
+    }
+
+    public long computeBytes(long heapBytes) {
+        int totalWeight = 0;
+        for (HeapShare share : values()) {
+            totalWeight += share.weight;
+        }
+        // Only a heap far below a node's minimum reaches the lower limit.
+        long dividedBytes = Math.max(heapBytes - heapBytes / HEADROOM_DIVISOR - BASE_BYTES, heapBytes / 4);
+        return dividedBytes / totalWeight * weight;
+    }
+}

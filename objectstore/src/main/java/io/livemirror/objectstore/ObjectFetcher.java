@@ -1,0 +1,153 @@
+package io.livemirror.objectstore;
+
+import io.livemirror.core.io.DiskFile;
+import io.livemirror.objectstore.CachedObject.Range;
+import io.livemirror.objectstore.ObjectCache.MappedObject;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies ranges of objects from S3 to the cache, several at a time. Thread-safe. */
+final class ObjectFetcher implements AutoCloseable {
+    static final int RANGE_BYTES = 2 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ObjectFetcher.class);
+    private static final int MAX_PARALLEL_RANGE_COUNT = 4;
+
+    private final S3Bucket bucket;
+    private final ObjectCache cache;
+    /** One object at a time, so that filling the cache leaves the network and the disk to readers and to the log. */
+    private final ExecutorService backgroundFills = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("cache-fill").daemon().factory());
+
+    ObjectFetcher(S3Bucket bucket, ObjectCache cache) {
+        this.bucket = bucket;
+        this.cache = cache;
+    }
+
+    /** Maps an object. If it has no copy, one request learns its size and fetches its last {@code tailBytes}. */
+    MappedObject mapObject(String key, Arena arena, int tailBytes) throws IOException {
+        MappedObject mapped = cache.mapObject(key, arena);
+        while (mapped == null) {
+            mapped = cache.addAndMapObject(waitForResult(startTask(() -> fetchTail(key, tailBytes))), arena);
+        }
+        return mapped;
+    }
+
+    void loadRange(CachedObject object, long start, long end, long readAheadEnd) throws IOException {
+        List<Range> ranges;
+        do {
+            ranges = object.beginRead(start, end, readAheadEnd, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);
+        } while (fetchRanges(object, ranges, true));
+    }
+
+    /** Fetches the absent chunks of a mapped object for as long as that evicts nothing that is in use. */
+    void fillObject(CachedObject object) throws IOException {
+        List<Range> ranges;
+        do {
+            ranges = object.isMapped()
+                    ? object.claimRanges(0, object.size, object.size, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT)
+                    : List.of();
+        } while (fetchRanges(object, ranges, false));
+    }
+
+    void scheduleFill(CachedObject object) {
+        backgroundFills.execute(() -> {
+            try {
+                fillObject(object);
+            } catch (IOException e) {
+                LOGGER.debug("{} will be fetched on demand: {}", object.key, e.toString());
+            }
+        });
+    }
+
+    void copyRange(CachedObject object, Range range) throws IOException {
+        try (DiskFile target = object.file.openForWriting()) {
+            bucket.copyRange(object.key, range.start(), range.end(), target);
+            // Unsynced data delays the log's fsync on the same disk.
+            target.sync();
+        }
+    }
+
+    private CachedObject fetchTail(String key, int tailBytes) throws IOException {
+        CacheFile file = cache.createFile(key);
+        try (DiskFile target = file.openForWriting()) {
+            long size = bucket.copyTail(key, tailBytes, target);
+            target.sync();
+            CachedObject object = new CachedObject(key, size, file, Math.max(0, size - tailBytes));
+            cache.reserveBytes(object.countPresentBytes());
+            return object;
+        } catch (IOException | RuntimeException e) {
+            file.deleteFile();
+            throw e;
+        }
+    }
+
+    /** Ends the fetch of each claimed range, and returns whether there were any and all were fetched. */
+    private boolean fetchRanges(CachedObject object, List<Range> ranges, boolean isNeeded) throws IOException {
+        if (ranges.size() == 1 && !Thread.currentThread().isVirtual()) {
+            return fetchRange(object, ranges.getFirst(), isNeeded);
+        }
+        boolean isComplete = !ranges.isEmpty();
+        for (Future<Boolean> fetch : ranges.stream()
+                .map(range -> startTask(() -> fetchRange(object, range, isNeeded)))
+                .toList()) {
+            isComplete &= waitForResult(fetch);
+        }
+        return isComplete;
+    }
+
+    /** A caller can be the virtual thread that owns a mapping, which would keep a request's deep stack on the heap. */
+    private static <T> Future<T> startTask(Callable<T> callable) {
+        FutureTask<T> task = new FutureTask<>(callable);
+        Thread.startVirtualThread(task);
+        return task;
+    }
+
+    private static <T> T waitForResult(Future<T> task) throws IOException {
+        try {
+            return task.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("a download was interrupted");
+        }
+    }
+
+    private boolean fetchRange(CachedObject object, Range range, boolean isNeeded) throws IOException {
+        boolean isReserved = false;
+        boolean isFetched = false;
+        try {
+            if (isNeeded) {
+                cache.reserveBytes(range.getByteCount());
+            } else if (!cache.tryReserveBytes(range.getByteCount())) {
+                return false;
+            }
+            isReserved = true;
+            copyRange(object, range);
+            isFetched = true;
+        } finally {
+            object.endFetch(range, isFetched);
+            if (isReserved && !isFetched) {
+                cache.releaseBytes(range.getByteCount());
+            }
+        }
+        object.markFileIfComplete();
+        return true;
+    }
+
+    @Override
+    public void close() {
+        backgroundFills.shutdownNow();
+    }
+}

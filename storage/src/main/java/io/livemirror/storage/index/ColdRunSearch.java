@@ -1,0 +1,144 @@
+package io.livemirror.storage.index;
+
+import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.storage.memory.PageLoader;
+
+/**
+ * Lists the entries of one code in a table's runs, newest run first, and suspends before each read of a page that may
+ * not be in memory. Its caller advances many searches in turn, so that their disk reads overlap.
+ */
+public final class ColdRunSearch {
+    /** The search has requested a page, and can continue once that is loaded. */
+    public static final long SUSPENDED = -1;
+
+    public static final long FINISHED = -2;
+
+    private final IndexRun[] runs;
+    private final long code;
+    private final long hash;
+    private final boolean expectsEntry;
+    private Stage stage = Stage.NEXT_PARTITION;
+    private int runIndex;
+    private int partitionIndex = -1;
+    private int entryIndex;
+    private int endEntryIndex;
+
+    /** What the search reads next. The page has been requested when the stage begins. */
+    private enum Stage {
+        NEXT_PARTITION,
+        FILTER,
+        DIRECTORY,
+        BUCKET,
+        ENTRY
+    }
+
+    /**
+     * @param expectsEntry whether the code is likely to have an entry. The filter of the last run that can have it is
+     *     then not read, so the filters of the oldest and largest runs need no memory.
+     */
+    public ColdRunSearch(IndexRun[] runs, long code, boolean expectsEntry) {
+        this.runs = runs;
+        this.code = code;
+        this.expectsEntry = expectsEntry;
+        hash = CodeHashes.computeHash(code);
+        runIndex = runs.length;
+    }
+
+    /** Returns the row id of the next entry, {@link #SUSPENDED} or {@link #FINISHED}. */
+    public long findNextRowId(PageLoader pages) {
+        while (true) {
+            if (stage == Stage.NEXT_PARTITION && !selectNextPartition()) {
+                return FINISHED;
+            }
+            RunPartition partition = runs[runIndex].getPartitions()[partitionIndex];
+            if (stage != Stage.ENTRY) {
+                if (advanceStage(partition, pages)) {
+                    return SUSPENDED;
+                }
+            } else if (entryIndex < endEntryIndex
+                    && partition.readCodeOffset(entryIndex) == partition.getCodeOffset(code)) {
+                return partition.readRowId(entryIndex++);
+            } else {
+                stage = Stage.NEXT_PARTITION;
+            }
+        }
+    }
+
+    /** Returns whether the next stage must wait for a page. */
+    private boolean advanceStage(RunPartition partition, PageLoader pages) {
+        return switch (stage) {
+            case NEXT_PARTITION -> {
+                if (expectsEntry && findOlderRunIndex() < 0) {
+                    yield requestDirectory(partition, pages);
+                }
+                stage = Stage.FILTER;
+                yield pages.requestRange(partition.getFilterWordAddress(hash), Long.BYTES);
+            }
+            case FILTER -> {
+                long word = NativeMemory.getLong(partition.getFilterWordAddress(hash));
+                if ((CodeHashes.getFilterMask(hash) & ~word) == 0) {
+                    yield requestDirectory(partition, pages);
+                }
+                stage = Stage.NEXT_PARTITION;
+                yield false;
+            }
+            case DIRECTORY -> {
+                int bounds = NativeMemory.getInt(partition.getDirectoryAddress(partition.getBucket(code)));
+                entryIndex = bounds & 0xFFFF;
+                endEntryIndex = bounds >>> Short.SIZE;
+                stage = Stage.BUCKET;
+                long address = partition.getEntryAddress(entryIndex);
+                // Entries are read 8 bytes at a time.
+                yield pages.requestRange(address, partition.getEntryAddress(endEntryIndex) + Long.BYTES - address);
+            }
+            default -> {
+                entryIndex = partition.findFirstEntry(entryIndex, endEntryIndex, partition.getCodeOffset(code));
+                stage = Stage.ENTRY;
+                yield false;
+            }
+        };
+    }
+
+    private boolean requestDirectory(RunPartition partition, PageLoader pages) {
+        stage = Stage.DIRECTORY;
+        return pages.requestRange(partition.getDirectoryAddress(partition.getBucket(code)), Integer.BYTES);
+    }
+
+    private boolean selectNextPartition() {
+        // Entries with one code can continue from the previous partition.
+        if (partitionIndex > 0 && runs[runIndex].getPartitions()[partitionIndex - 1].maxCode == code) {
+            partitionIndex--;
+            return true;
+        }
+        int olderRunIndex = findOlderRunIndex();
+        if (olderRunIndex < 0) {
+            return false;
+        }
+        runIndex = olderRunIndex;
+        partitionIndex = findLastPartitionIndex(runs[runIndex].getPartitions());
+        return true;
+    }
+
+    /** Returns the newest run before the current one whose partitions' bounds include the code, or -1. */
+    private int findOlderRunIndex() {
+        int index = runIndex - 1;
+        while (index >= 0 && findLastPartitionIndex(runs[index].getPartitions()) < 0) {
+            index--;
+        }
+        return index;
+    }
+
+    private int findLastPartitionIndex(RunPartition[] partitions) {
+        if (partitions.length == 0
+                || code < partitions[0].minCode
+                || code > partitions[partitions.length - 1].maxCode) {
+            return -1;
+        }
+        int low = 0;
+        for (int length = partitions.length; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            low += partitions[low + half].minCode <= code ? half : 0;
+        }
+        return code <= partitions[low].maxCode ? low : -1;
+    }
+}

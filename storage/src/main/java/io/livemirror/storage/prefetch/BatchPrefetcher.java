@@ -1,0 +1,96 @@
+package io.livemirror.storage.prefetch;
+
+import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.Prefetch;
+import io.livemirror.storage.memory.PageLoader;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.Pin;
+import io.livemirror.storage.snapshot.TableVersion;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.SourceTables;
+import io.livemirror.storage.table.TableStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Looks up the keys of batches in one source's index runs before they are replayed. All lookups advance in rounds, and
+ * the disk reads of a round are in flight together. The rows that are found are put in the hash tables, so that replay
+ * does not read the runs for them. Thread-safe.
+ */
+public final class BatchPrefetcher {
+    private final SourceContext context;
+    private final SourceTables tables;
+    private final PageLoader.RecentPages recentPages;
+
+    public BatchPrefetcher(SourceContext context, SourceTables tables, PageLoader.RecentPages recentPages) {
+        this.context = context;
+        this.tables = tables;
+        this.recentPages = recentPages;
+    }
+
+    /** Returns one result per batch. */
+    public List<Prefetch> prefetchBatches(List<ChangeBatch> batches) {
+        // The pin keeps the runs and the files mapped.
+        try (Pin pin = context.snapshots().pinSnapshot(context.snapshots().getWatermark())) {
+            if (pin == null) {
+                return Collections.nCopies(batches.size(), () -> {});
+            }
+            List<List<TableLookups>> lookupsByBatch =
+                    batches.stream().map(batch -> createLookups(pin, batch)).toList();
+            loadRows(lookupsByBatch.stream().flatMap(List::stream).toList());
+            return lookupsByBatch.stream().map(this::createResult).toList();
+        }
+    }
+
+    private static List<TableLookups> createLookups(Pin pin, ChangeBatch batch) {
+        List<TableLookups> lookups = new ArrayList<>();
+        for (TableChanges changes : batch.tables()) {
+            TableVersion table = pin.findTable(changes.schema().id());
+            if (table != null && table.runs().length > 0) {
+                lookups.add(new TableLookups(table, changes));
+            }
+        }
+        return lookups;
+    }
+
+    private void loadRows(List<TableLookups> tableLookups) {
+        PageLoader pages = new PageLoader(recentPages, context.clock().getMonotonicNanos());
+        List<KeyLookup> pending = new ArrayList<>();
+        tableLookups.forEach(table -> pending.addAll(table.lookups));
+        while (!pending.isEmpty()) {
+            pending.removeIf(lookup -> lookup.advanceLookup(pages));
+            pages.waitForRanges();
+        }
+        try (ValueLoader values = new ValueLoader()) {
+            tableLookups.forEach(table -> table.collectValues(values));
+            values.loadValues(pages);
+        }
+    }
+
+    private Prefetch createResult(List<TableLookups> tableLookups) {
+        Map<Integer, PairArray> entriesByTableId = new HashMap<>();
+        tableLookups.forEach(
+                table -> entriesByTableId.put(table.changes.schema().id(), table.listEntries()));
+        return () -> entriesByTableId.forEach(this::installEntries);
+    }
+
+    /** The hash table may hold only live rows, and the batches before this one may have deleted some. */
+    private void installEntries(int tableId, PairArray entries) {
+        TableStore table = tables.findTable(tableId);
+        for (int index = 0; table != null && index < entries.getSize(); index++) {
+            long rowId = entries.getValue(index);
+            RowGroup group = rowId < table.getCurrentEpoch().floorRowId()
+                    ? null
+                    : table.getVersion().groups().findGroup(rowId);
+            int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
+            if (group != null && rowIndex >= 0 && group.isLive(rowIndex)) {
+                table.getRecentKeys().putEntry(entries.getKey(index), rowId, rowId);
+            }
+        }
+    }
+}
