@@ -20,6 +20,7 @@ import io.livemirror.log.raft.TargetMembership;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.storage.SourceStore;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -161,14 +162,18 @@ final class SourceReplica {
 
     private void updateSession() {
         if (session != null && session.getFailure() != null) {
-            noteFailure(session.getFailure());
+            nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
+            // A member that is catching up may not know yet that its checkpoint has been replaced.
+            if (group.isCaughtUp() || !(session.getFailure() instanceof NoSuchFileException)) {
+                noteFailure(session.getFailure());
+            }
             close(() -> {});
-        } else if (session != null && (session.isTruncated() || !group.isCaughtUp() || !shouldKeepServing())) {
+        } else if (session != null && (session.isTruncated() || !group.hasJoined() || !shouldKeepServing())) {
             close(() -> {});
         }
         if (session == null
                 && isAssignedToServe()
-                && group.isCaughtUp()
+                && group.hasJoined()
                 && !node.isClosed()
                 && node.getClock().getMicros() >= nextRestoreMicros) {
             session = new ReplaySession(group, committed, node.getReplayEnvironment());
@@ -185,7 +190,6 @@ final class SourceReplica {
             node.setReplayFailure(failure);
         }
         replayError = message;
-        nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
     }
 
     /** A replica that the placement has moved elsewhere serves until its replacements do. */

@@ -31,6 +31,7 @@ public final class RaftGroup {
     private long incarnation;
     private boolean confirmed;
     private long commitIndex;
+    private boolean joined;
     private boolean caughtUp;
     private long consumedIndex;
     private ApplicationState applicationState = ApplicationState.ABSENT;
@@ -100,6 +101,11 @@ public final class RaftGroup {
     /** Returns whether the commit index includes every entry that was committed before this member started. */
     public boolean isCaughtUp() {
         return caughtUp;
+    }
+
+    /** Returns whether the log has matched a leader's since this member started, so that its snapshot is recent. */
+    public boolean hasJoined() {
+        return joined || caughtUp;
     }
 
     /** Returns 0 while no leader is known. */
@@ -376,6 +382,7 @@ public final class RaftGroup {
         if (!following.onAppend(append)) {
             return;
         }
+        joined = true;
         confirmed |= append.confirmedIncarnation() == incarnation;
         long verifiedCommitIndex = Math.min(append.commitIndex(), following.getVerifiedIndex());
         commitIndex = Math.max(
@@ -398,6 +405,7 @@ public final class RaftGroup {
         confirmed = false;
         incarnation = node.getRandom().nextLong() | 1;
         commitIndex = 0;
+        joined = false;
         caughtUp = false;
         elections.discardBallot();
         // The application must see the empty log before later messages of this cycle refill it.

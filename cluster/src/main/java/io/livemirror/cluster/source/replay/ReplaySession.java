@@ -40,7 +40,9 @@ public final class ReplaySession {
     private final CheckpointSchedule schedule;
     private final Queue<Upload> uploads = new ArrayDeque<>();
     private final @Nullable String restoredName;
-    private final long catchUpIndex;
+    /** The last entry that may have been saved before the restore or this process began; unknown until caught up. */
+    private long catchUpIndex = Long.MAX_VALUE;
+
     private @Nullable SourceStore store;
     private @Nullable Exception failure;
     private @Nullable String checkpointError;
@@ -69,7 +71,6 @@ public final class ReplaySession {
         prefetcher = new EntryPrefetcher(group, environment);
         schedule = new CheckpointSchedule(environment, committed, group);
         restoredName = committed.findCheckpointName();
-        catchUpIndex = committed.getBoundaryIndex();
         fedIndex = committed.getCheckpointCutIndex();
         fedState = SourceSnapshot.computeState(log, fedIndex);
         appliedIndex = fedIndex;
@@ -84,6 +85,9 @@ public final class ReplaySession {
      * @param tail is null unless this member leads
      */
     public void process(@Nullable LogTail tail, long horizonMicros) {
+        if (catchUpIndex == Long.MAX_VALUE && group.isCaughtUp()) {
+            catchUpIndex = committed.getBoundaryIndex();
+        }
         if (store == null) {
             return;
         }

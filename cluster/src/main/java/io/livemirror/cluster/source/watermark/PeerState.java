@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** What this node knows about another node's reachability and steady clock. */
 final class PeerState {
-    private static final int SAMPLE_COUNT = 8;
+    private static final int SAMPLE_COUNT = 16;
 
     boolean reachable;
     long contactMicros;

@@ -63,6 +63,7 @@ class LeaderChoiceTest {
     @Test
     void restartedNodeGetsItsSourcesBackOneAtATime() {
         preferred.kill();
+        scheduler.runFor(Scheduler.SECOND);
         preferred.start();
         cluster.waitUntil("a leadership returns", () -> countPreferredLeaderships() > 0);
         scheduler.runFor(300 * Scheduler.MILLISECOND);
