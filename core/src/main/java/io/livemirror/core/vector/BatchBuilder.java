@@ -1,6 +1,7 @@
 package io.livemirror.core.vector;
 
 import io.livemirror.core.type.DataType;
+import java.util.Arrays;
 import java.util.List;
 
 /** Appends rows to one {@link VectorBuilder} per column. */
@@ -17,6 +18,17 @@ public final class BatchBuilder {
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             columns[columnIndex] = new VectorBuilder(types.get(columnIndex), expectedRowCount);
         }
+    }
+
+    private BatchBuilder(VectorBuilder[] columns) {
+        this.columns = columns;
+    }
+
+    /** Returns an empty builder with room for {@link Batch#TARGET_ROW_COUNT} rows like those appended so far. */
+    public BatchBuilder createSimilar() {
+        return new BatchBuilder(Arrays.stream(columns)
+                .map(column -> column.createSimilar(Batch.TARGET_ROW_COUNT))
+                .toArray(VectorBuilder[]::new));
     }
 
     /** Returns a copy of {@code batch} that shares no array with it. */

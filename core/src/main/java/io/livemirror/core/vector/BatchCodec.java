@@ -2,6 +2,7 @@ package io.livemirror.core.vector;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * The self-describing form of a batch in query messages and spill files. It is transient and trusted: the carrier
@@ -77,14 +78,16 @@ public final class BatchCodec {
         }
         BytesVector bytes = (BytesVector) column;
         buffer.putInt((int) countDataBytes(bytes, rowCount));
-        for (int row = 0; row < rowCount; row++) {
-            buffer.putInt(bytes.isNull(row) ? 0 : bytes.lengths()[row]);
-        }
-        for (int row = 0; row < rowCount; row++) {
-            if (!bytes.isNull(row)) {
-                buffer.put(bytes.data(), bytes.starts()[row], bytes.lengths()[row]);
+        int[] lengths = bytes.lengths();
+        if (nulls != null) {
+            lengths = Arrays.copyOf(lengths, rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                lengths[row] = nulls[row] ? 0 : lengths[row];
             }
         }
+        buffer.asIntBuffer().put(lengths, 0, rowCount);
+        int start = buffer.arrayOffset() + buffer.position() + Integer.BYTES * rowCount;
+        buffer.position(Vectors.copyValues(bytes, lengths, 0, rowCount, buffer.array(), start) - buffer.arrayOffset());
     }
 
     private static ColumnVector readColumn(ByteBuffer buffer, int rowCount) {
@@ -103,10 +106,11 @@ public final class BatchCodec {
         byte[] data = new byte[buffer.getInt()];
         int[] starts = new int[rowCount];
         int[] lengths = new int[rowCount];
+        buffer.asIntBuffer().get(lengths);
+        buffer.position(buffer.position() + Integer.BYTES * rowCount);
         int start = 0;
         for (int row = 0; row < rowCount; row++) {
             starts[row] = start;
-            lengths[row] = buffer.getInt();
             start += lengths[row];
         }
         buffer.get(data);

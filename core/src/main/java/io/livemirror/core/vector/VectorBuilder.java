@@ -44,6 +44,14 @@ public final class VectorBuilder {
         reserveRows(expectedRowCount);
     }
 
+    /** Returns an empty builder with room for {@code expectedRowCount} values of the mean length so far. */
+    VectorBuilder createSimilar(int expectedRowCount) {
+        VectorBuilder builder = new VectorBuilder(type, expectedRowCount);
+        long expectedLength = (long) dataLength * expectedRowCount / Math.max(1, rowCount);
+        builder.reserveData(expectedLength + expectedLength / 16);
+        return builder;
+    }
+
     public int getRowCount() {
         return rowCount;
     }
@@ -185,21 +193,11 @@ public final class VectorBuilder {
             totalLength += length;
         }
         reserveData(totalLength);
-        // Adjacent values are copied together.
-        int runStart = 0;
-        int runLength = 0;
-        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-            int length = lengths[rowCount + rowIndex];
-            if (length > 0 && source.starts()[rowIndex] != runStart + runLength) {
-                System.arraycopy(source.data(), runStart, data, dataLength - runLength, runLength);
-                runStart = source.starts()[rowIndex];
-                runLength = 0;
-            }
-            starts[rowCount + rowIndex] = dataLength;
-            dataLength += length;
-            runLength += length;
+        Vectors.copyValues(source, lengths, rowCount, count, data, dataLength);
+        for (int rowIndex = rowCount; rowIndex < rowCount + count; rowIndex++) {
+            starts[rowIndex] = dataLength;
+            dataLength += lengths[rowIndex];
         }
-        System.arraycopy(source.data(), runStart, data, dataLength - runLength, runLength);
         boolean[] sourceNulls = source.nulls();
         if (sourceNulls != null) {
             System.arraycopy(sourceNulls, 0, getNulls(), rowCount, count);

@@ -44,4 +44,29 @@ public final class Vectors {
         }
         return rowIndexes;
     }
+
+    /**
+     * Concatenates the first {@code count} values of {@code source} at {@code targetStart}, and returns their end.
+     *
+     * @param lengths from {@code lengthOffset} on, the values' lengths, with 0 for a null
+     */
+    static int copyValues(
+            BytesVector source, int[] lengths, int lengthOffset, int count, byte[] target, int targetStart) {
+        // Adjacent values are copied together.
+        int position = targetStart;
+        int runStart = 0;
+        int runLength = 0;
+        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+            int length = lengths[lengthOffset + rowIndex];
+            if (length > 0 && source.starts()[rowIndex] != runStart + runLength) {
+                System.arraycopy(source.data(), runStart, target, position, runLength);
+                position += runLength;
+                runStart = source.starts()[rowIndex];
+                runLength = 0;
+            }
+            runLength += length;
+        }
+        System.arraycopy(source.data(), runStart, target, position, runLength);
+        return position + runLength;
+    }
 }

@@ -217,3 +217,7 @@ SELECT replace(json_agg(b.* ORDER BY a.id)::text, chr(10), '|'), json_agg(b.x OR
 SELECT l.id, r.id, (date '2025-01-01' + l.x, date '2025-01-01' + l.y) OVERLAPS (date '2025-01-01' + r.x, date '2025-01-01' + r.y) FROM large l, large r
 SELECT (time '01:00', time '03:00') OVERLAPS ('02:00', '04:00'), NOT (timestamp '2025-01-01', '2025-01-02') OVERLAPS ('2025-01-02', '2025-01-03')
 SELECT (1, 2, 3) OVERLAPS (1, 2)
+SELECT id, lag(id) OVER (), lead(id, 2) OVER (), ntile(4) OVER (), sum(id) OVER (ROWS UNBOUNDED PRECEDING), rank() OVER (), sum(id) OVER () FROM (SELECT * FROM large ORDER BY x DESC, id) t
+SELECT id, first_value(id) OVER (), last_value(id) OVER (), array_agg(id) OVER (), count(*) OVER (ROWS 2 PRECEDING EXCLUDE TIES) FROM (SELECT * FROM a ORDER BY y, id DESC) t
+SELECT nullif(NULL::integer, x) < 1 / (x - x), nullif(y, NULL) FROM a
+SELECT id FROM a WHERE a._source IN ('s0', NULL)

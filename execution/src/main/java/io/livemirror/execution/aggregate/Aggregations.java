@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -7,17 +8,20 @@ import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
 import io.livemirror.execution.scan.PinnedSource;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of aggregation for the executor. */
 public final class Aggregations {
     private Aggregations() {}
 
-    public static BlockingOperator create(Aggregate node, OperatorContext context) {
+    /** A partial step passes states that it cannot reduce to {@code earlyOutput}, while it consumes its input. */
+    public static BlockingOperator create(Aggregate node, Supplier<BatchSink> earlyOutput, OperatorContext context) {
         return new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()),
                 node.step() == Step.FINAL,
                 node.step() == Step.PARTIAL,
+                node.step() == Step.PARTIAL ? earlyOutput : null,
                 context);
     }
 
@@ -36,7 +40,11 @@ public final class Aggregations {
             return null;
         }
         BlockingOperator merger = new HashAggregation(
-                AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
+                AggregateLayout.of(node, context.getEvaluationContext()),
+                true,
+                node.step() == Step.PARTIAL,
+                null,
+                context);
         context.runPipeline(new CachedScan(query, cached, sources, context), merger::createSink);
         return merger.finishInput();
     }

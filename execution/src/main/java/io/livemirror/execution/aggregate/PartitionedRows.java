@@ -134,10 +134,10 @@ final class PartitionedRows implements AutoCloseable {
         private long[] hashes = {};
         private int[] sortedRows = {};
 
-        void appendRows(Batch batch) {
+        /** Counts rows in the estimate of the repeated fraction, without storing them. */
+        void sampleRows(Batch batch) {
             int rowCount = batch.rowCount();
             hashes = GroupArrays.ensureLength(hashes, rowCount);
-            sortedRows = GroupArrays.ensureLength(sortedRows, rowCount);
             ColumnVector[] keys = new ColumnVector[keyColumns.size()];
             Arrays.setAll(keys, index -> {
                 int column = keyColumns.get(index);
@@ -145,6 +145,12 @@ final class PartitionedRows implements AutoCloseable {
             });
             KeyHashes.hashRows(keys, rowCount, hashes);
             sample.addRows(hashes, rowCount);
+        }
+
+        void appendRows(Batch batch) {
+            sampleRows(batch);
+            int rowCount = batch.rowCount();
+            sortedRows = GroupArrays.ensureLength(sortedRows, rowCount);
             int[] ends = new int[PARTITION_COUNT + 1];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 ends[getPartition(rowIndex) + 1]++;
@@ -174,8 +180,10 @@ final class PartitionedRows implements AutoCloseable {
                     && (builder.getRowCount() + count > Batch.TARGET_ROW_COUNT
                             || builder.getRetainedBytes() > maxChunkBytes)) {
                 addChunk(partitionIndex, builder);
-                builder = new BatchBuilder(
-                        types, builder.getRowCount() > Batch.TARGET_ROW_COUNT * 3 / 4 ? Batch.TARGET_ROW_COUNT : 0);
+                builder = builder.getRowCount() > Batch.TARGET_ROW_COUNT * 3 / 4
+                                && builder.getRetainedBytes() <= maxChunkBytes
+                        ? builder.createSimilar()
+                        : new BatchBuilder(types);
             } else if (builder == null) {
                 builder = new BatchBuilder(types);
             }

@@ -17,7 +17,6 @@ import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.ProjectSink;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
-import io.livemirror.execution.operator.RuntimeFilter;
 import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.operator.TableFunctionSink;
@@ -56,11 +55,13 @@ import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.TableScans;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -179,7 +180,7 @@ public final class PlanExecutor {
     }
 
     private static void executeScan(TableScan scan, NodeRun run) {
-        List<RuntimeFilter> filters = run.filters().stream()
+        List<ColumnFilter> filters = run.filters().stream()
                 .map(filter -> filter.adaptToScan(scan.filter()))
                 .toList();
         run.outputMorsels(TableScans.open(scan, run.scope().sources(), filters, run.context()));
@@ -228,7 +229,7 @@ public final class PlanExecutor {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
         }
         if (result == null) {
-            BlockingOperator operator = Aggregations.create(aggregate, run.context());
+            BlockingOperator operator = Aggregations.create(aggregate, run.sinks(), run.context());
             run.getInput(aggregate.input()).produceRows(filters, operator::createSink);
             result = operator.finishInput();
         }
@@ -241,8 +242,14 @@ public final class PlanExecutor {
     }
 
     private void executeGather(Gather gather, NodeRun run) {
-        Map<Integer, RowBuffer> broadcasts = new LinkedHashMap<>();
-        PlanNode plan = cutFragment(gather.input(), broadcasts, run);
+        List<PlanNode> broadcastInputs = new ArrayList<>();
+        PlanNode plan = cutFragment(gather.input(), broadcastInputs, run);
+        Map<Integer, RowBuffer> broadcasts = Collections.synchronizedMap(new TreeMap<>());
+        // Each input waits for at least one round trip to the other nodes.
+        run.context()
+                .runInParallel(
+                        broadcastInputs.size(),
+                        index -> broadcasts.put(-1 - index, run.collectRows(broadcastInputs.get(index), run.scope())));
         // A top-N threshold changes while its input runs, so only the key sets of joins can be sent.
         List<ColumnFilter> filters = run.filters().stream()
                 .filter(filter -> filter.values() instanceof KeySet keys && keys.isWorthSending())
@@ -250,13 +257,12 @@ public final class PlanExecutor {
         getGateway().runFragment(gather, new Fragment(plan, broadcasts, filters), run.context(), run.sinks());
     }
 
-    private static PlanNode cutFragment(PlanNode node, Map<Integer, RowBuffer> broadcasts, NodeRun run) {
+    private static PlanNode cutFragment(PlanNode node, List<PlanNode> broadcastInputs, NodeRun run) {
         if (node instanceof Broadcast broadcast) {
-            int cteId = -1 - broadcasts.size();
-            broadcasts.put(cteId, run.collectRows(broadcast.input(), run.scope()));
-            return new CteScan(cteId, PlanNodes.getOutputTypes(broadcast));
+            broadcastInputs.add(broadcast.input());
+            return new CteScan(-broadcastInputs.size(), PlanNodes.getOutputTypes(broadcast));
         }
-        return new PlanRewriter(input -> cutFragment(input, broadcasts, run), run.scope()::bindExpression)
+        return new PlanRewriter(input -> cutFragment(input, broadcastInputs, run), run.scope()::bindExpression)
                 .rewriteNode(node);
     }
 

@@ -45,7 +45,7 @@ final class ComparisonEvaluator implements Evaluator {
                         ValueOrder.toKeyVector(rightType, right, rowCount),
                         nulls,
                         rowCount);
-        if (nulls == null || (operator != ComparisonOperator.DISTINCT && operator != ComparisonOperator.NOT_DISTINCT)) {
+        if (nulls == null || operator.isStrict()) {
             return new LongVector(results, nulls);
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

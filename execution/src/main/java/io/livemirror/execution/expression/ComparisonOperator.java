@@ -32,6 +32,16 @@ public enum ComparisonOperator {
         return symbol;
     }
 
+    /** Returns whether a null operand makes the result null. */
+    public boolean isStrict() {
+        return this != DISTINCT && this != NOT_DISTINCT;
+    }
+
+    /** Returns whether the result is true only for equal operands, so that it can be the key of a hash join. */
+    public boolean isEquality() {
+        return this == EQUAL || this == NOT_DISTINCT;
+    }
+
     /** Returns the operator that gives the same result for swapped operands. */
     public ComparisonOperator swapOperands() {
         return switch (this) {

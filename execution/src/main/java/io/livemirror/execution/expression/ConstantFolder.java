@@ -101,9 +101,14 @@ public final class ConstantFolder {
             return node;
         }
         List<Expression> children = Expressions.getChildren(node);
-        if (isStrict(node)
-                && children.stream().anyMatch(child -> child instanceof Literal literal && literal.isNull())) {
+        boolean hasNullChild =
+                children.stream().anyMatch(child -> child instanceof Literal literal && literal.isNull());
+        if (hasNullChild && isStrict(node)) {
             return Literal.ofNull(node.type());
+        }
+        if (node instanceof Call call && call.name().equals("nullif") && hasNullChild) {
+            // Nothing equals null, so the first argument is the result.
+            return children.getFirst();
         }
         if (children.stream().allMatch(Literal.class::isInstance)
                 && (context == null
@@ -128,9 +133,7 @@ public final class ConstantFolder {
     private static boolean isStrict(Expression node) {
         return switch (node) {
             case Call call -> CallResolver.findDefinition(call).strict();
-            case Comparison comparison ->
-                comparison.operator() != ComparisonOperator.DISTINCT
-                        && comparison.operator() != ComparisonOperator.NOT_DISTINCT;
+            case Comparison comparison -> comparison.operator().isStrict();
             default -> node instanceof Cast;
         };
     }

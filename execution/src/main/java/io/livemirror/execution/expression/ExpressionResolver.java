@@ -82,7 +82,7 @@ public final class ExpressionResolver {
     }
 
     public static Expression resolveComparison(ComparisonOperator operator, Expression left, Expression right) {
-        boolean isDistinctTest = operator == ComparisonOperator.DISTINCT || operator == ComparisonOperator.NOT_DISTINCT;
+        boolean isDistinctTest = !operator.isStrict();
         Literal untypedNull = Literal.ofNull(DataType.UNKNOWN);
         if (isDistinctTest && (left.equals(untypedNull) || right.equals(untypedNull))) {
             Expression isNull = new IsNull(left.equals(untypedNull) ? right : left);

@@ -24,6 +24,12 @@ public final class SpillFile implements AutoCloseable {
     /** The JDK keeps a native buffer of the largest transfer for each thread. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
+    /** A smaller file is usually deleted before it reaches the device. */
+    private static final long MAX_UNSYNCED_FILE_BYTES = 64 << 20;
+
+    /** Beyond that, writes are synced at this interval, because their writeback in one burst would delay the log's fsync. */
+    private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
     private final Path directory;
     private final FileChannel channel;
     private final List<Extent> extents = new ArrayList<>();
@@ -61,6 +67,10 @@ public final class SpillFile implements AutoCloseable {
         try {
             for (int offset = 0; offset < content.length; ) {
                 offset += channel.write(wrapTransfer(content, offset), position + offset);
+            }
+            long end = position + content.length;
+            if (end > MAX_UNSYNCED_FILE_BYTES && end / SYNC_INTERVAL_BYTES != position / SYNC_INTERVAL_BYTES) {
+                channel.force(false);
             }
         } catch (IOException e) {
             throw createError("write", e);

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isNeverNull whether the scan's own filter removes the column's nulls, so that this one need not keep them
  */
-public record ColumnFilter(int column, ValueFilter values, boolean isNeverNull) implements RuntimeFilter {
+public record ColumnFilter(int column, ValueFilter values, boolean isNeverNull) {
     public ColumnFilter(int column, ValueFilter values) {
         this(column, values, false);
     }
 
     /** Returns this filter for a scan with {@code predicate}. A scan cannot apply a range to blocks whose nulls must stay. */
-    public RuntimeFilter adaptToScan(@Nullable Expression predicate) {
+    public ColumnFilter adaptToScan(@Nullable Expression predicate) {
         return new ColumnFilter(
                 column,
                 values,
@@ -33,9 +33,7 @@ public record ColumnFilter(int column, ValueFilter values, boolean isNeverNull) 
         return switch (conjunct) {
             case Expression.Not(Expression.IsNull(ColumnReference operand)) -> operand.index() == column;
             case Expression.Comparison(ComparisonOperator operator, ColumnReference operand, Literal _) ->
-                operand.index() == column
-                        && operator != ComparisonOperator.DISTINCT
-                        && operator != ComparisonOperator.NOT_DISTINCT;
+                operand.index() == column && operator.isStrict();
             default -> false;
         };
     }
@@ -52,33 +50,8 @@ public record ColumnFilter(int column, ValueFilter values, boolean isNeverNull) 
         return remapped;
     }
 
-    @Override
-    public int getColumn() {
-        return column;
-    }
-
-    @Override
-    public long getMinimum() {
-        return values.getMinimum();
-    }
-
-    @Override
-    public long getMaximum() {
-        return values.getMaximum();
-    }
-
-    @Override
+    /** Returns whether a scan must keep the rows in which the column is null. */
     public boolean acceptsNull() {
-        return !isNeverNull && values.acceptsNull();
-    }
-
-    @Override
-    public boolean hasValueFilter() {
-        return values.hasValueFilter();
-    }
-
-    @Override
-    public int filterValues(long[] candidates, int count, int[] selection) {
-        return values.filterValues(candidates, count, selection);
+        return !isNeverNull && values.getBounds().acceptsNull();
     }
 }

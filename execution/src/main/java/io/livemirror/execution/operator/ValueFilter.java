@@ -3,18 +3,33 @@ package io.livemirror.execution.operator;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.ValueOrder;
+import org.jspecify.annotations.Nullable;
 
-/** The values that a {@link RuntimeFilter} accepts, whichever column it is applied to. */
+/**
+ * The values of a LONG column that an operator can use, known only at run time: the keys of a join's hash table, or the
+ * threshold of a top-N. It is an optimization, so a scan may pass rows that it rejects. Values are as stored.
+ * Thread-safe.
+ */
 public interface ValueFilter {
-    long getMinimum();
+    /** Inclusive bounds of the accepted values. */
+    record Bounds(long minimum, long maximum, boolean acceptsNull) {}
 
-    long getMaximum();
+    /** Returns the current bounds. They can narrow during a scan, so read them for each morsel. */
+    Bounds getBounds();
 
-    boolean acceptsNull();
+    /** Returns the test of the values within the bounds, or null if there is none that is worth its time. */
+    default @Nullable MemberTest findMemberTest() {
+        return null;
+    }
 
-    boolean hasValueFilter();
-
-    int filterValues(long[] values, int count, int[] selection);
+    @FunctionalInterface
+    interface MemberTest {
+        /**
+         * Writes the ascending indexes of the accepted ones among the first {@code count} of {@code values} to {@code
+         * selection}, and returns their count. It does not consider nulls.
+         */
+        int filterValues(long[] values, int count, int[] selection);
+    }
 
     /** Returns whether the stored values of {@code type} are longs that compare as the type does. */
     static boolean supportsType(DataType type) {

@@ -11,6 +11,11 @@ public record WindowFrame(Unit unit, Bound start, Bound end, Exclusion exclusion
             new Bound(BoundKind.CURRENT_ROW, null),
             Exclusion.NO_OTHERS);
 
+    /** Returns the frame of the whole partition, with this one's exclusion. */
+    public WindowFrame extendToPartition() {
+        return new WindowFrame(Unit.ROWS, DEFAULT.start, new Bound(BoundKind.UNBOUNDED_FOLLOWING, null), exclusion);
+    }
+
     /** What an offset counts. */
     public enum Unit {
         ROWS,

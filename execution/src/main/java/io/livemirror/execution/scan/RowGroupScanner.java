@@ -12,8 +12,9 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.operator.RuntimeFilter;
+import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.ScanFilter.NullTest;
@@ -36,7 +37,7 @@ public final class RowGroupScanner {
     private final NullTest[] nullTests;
     private final PredicateFilter[] predicates;
     private final boolean[] isPredicateDeferred;
-    private final RuntimeFilter[] runtimeFilters;
+    private final ColumnFilter[] runtimeFilters;
     private final VectorBuffer[] outputBuffers;
     private final VectorBuffer longBuffer = new VectorBuffer(DataType.BIGINT);
     private final BlockSelection selection = new BlockSelection();
@@ -52,9 +53,9 @@ public final class RowGroupScanner {
 
     /** Creates a scanner of all but the ranges of {@code filter}, which are arguments of each scan. */
     public RowGroupScanner(
-            TableScan scan, ScanFilter filter, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
+            TableScan scan, ScanFilter filter, List<ColumnFilter> runtimeFilters, OperatorContext context) {
         this.context = context;
-        this.runtimeFilters = runtimeFilters.toArray(RuntimeFilter[]::new);
+        this.runtimeFilters = runtimeFilters.toArray(ColumnFilter[]::new);
         columnTypes = PlanNodes.getColumnTypes(scan);
         nullTests = filter.nullTests().toArray(NullTest[]::new);
         predicates = new PredicateFilter[filter.predicates().size()];
@@ -79,8 +80,8 @@ public final class RowGroupScanner {
                 return true;
             }
         }
-        for (RuntimeFilter filter : runtimeFilters) {
-            ColumnStatistics statistics = columns[filter.getColumn()].getStatistics();
+        for (ColumnFilter filter : runtimeFilters) {
+            ColumnStatistics statistics = columns[filter.column()].getStatistics();
             if (canApply(filter, statistics) && getRange(filter).rejectsAll(statistics)) {
                 return true;
             }
@@ -225,8 +226,8 @@ public final class RowGroupScanner {
                 return true;
             }
         }
-        for (RuntimeFilter filter : runtimeFilters) {
-            ColumnStatistics statistics = columns[filter.getColumn()].getBlockStatistics(blockIndex);
+        for (ColumnFilter filter : runtimeFilters) {
+            ColumnStatistics statistics = columns[filter.column()].getBlockStatistics(blockIndex);
             if (canApply(filter, statistics) && getRange(filter).rejectsAll(statistics)) {
                 return true;
             }
@@ -250,9 +251,9 @@ public final class RowGroupScanner {
             applyRange(columns, ranges.get(index), blockIndex);
         }
         for (int index = 0; index < runtimeFilters.length && hasRows(); index++) {
-            applyValueFilter(runtimeFilters[index], columns[runtimeFilters[index].getColumn()], blockIndex);
+            applyValueFilter(runtimeFilters[index], columns[runtimeFilters[index].column()], blockIndex);
         }
-        // These can fail, so they run last and in their written order, after the conjuncts that guard them.
+        // These can fail, so they run last and in the order of the plan, after the conjuncts that guard them.
         for (int index = 0; index < predicates.length && hasRows(); index++) {
             if (isPredicateDeferred[index]) {
                 predicates[index].filterDecoded(columns, blockIndex, selection);
@@ -272,8 +273,8 @@ public final class RowGroupScanner {
         }
     }
 
-    private void applyRuntimeRange(EncodedColumn[] columns, RuntimeFilter filter, int blockIndex) {
-        EncodedColumn column = columns[filter.getColumn()];
+    private void applyRuntimeRange(EncodedColumn[] columns, ColumnFilter filter, int blockIndex) {
+        EncodedColumn column = columns[filter.column()];
         if (canApply(filter, column.getBlockStatistics(blockIndex))) {
             applyRange(columns, getRange(filter), blockIndex);
         } else {
@@ -283,8 +284,9 @@ public final class RowGroupScanner {
         }
     }
 
-    private void applyValueFilter(RuntimeFilter filter, EncodedColumn column, int blockIndex) {
-        if (!filter.hasValueFilter() || !canApply(filter, column.getBlockStatistics(blockIndex))) {
+    private void applyValueFilter(ColumnFilter filter, EncodedColumn column, int blockIndex) {
+        ValueFilter.MemberTest test = filter.values().findMemberTest();
+        if (test == null || !canApply(filter, column.getBlockStatistics(blockIndex))) {
             return;
         }
         if (positions.length == 0) {
@@ -293,15 +295,16 @@ public final class RowGroupScanner {
         longBuffer.reset();
         column.getBlock(blockIndex).decodeSelected(selection, longBuffer);
         long[] values = ((LongVector) longBuffer.toVector()).values();
-        selection.retainPositions(positions, filter.filterValues(values, selection.getCount(), positions));
+        selection.retainPositions(positions, test.filterValues(values, selection.getCount(), positions));
     }
 
-    private static boolean canApply(RuntimeFilter filter, ColumnStatistics statistics) {
+    private static boolean canApply(ColumnFilter filter, ColumnStatistics statistics) {
         return !(statistics.hasNulls() && filter.acceptsNull());
     }
 
-    private static ColumnRange getRange(RuntimeFilter filter) {
-        return ColumnRange.ofBounds(filter.getColumn(), filter.getMinimum(), filter.getMaximum());
+    private static ColumnRange getRange(ColumnFilter filter) {
+        ValueFilter.Bounds bounds = filter.values().getBounds();
+        return ColumnRange.ofBounds(filter.column(), bounds.minimum(), bounds.maximum());
     }
 
     private int filterRows(EncodedColumn column, ColumnRange range, int[] rows, int count) {

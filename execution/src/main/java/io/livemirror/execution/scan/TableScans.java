@@ -3,9 +3,9 @@ package io.livemirror.execution.scan;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.operator.RuntimeFilter;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
@@ -20,13 +20,13 @@ public final class TableScans implements MorselSource {
 
     private final TableScan scan;
     private final ScanFilter filter;
-    private final List<RuntimeFilter> runtimeFilters;
+    private final List<ColumnFilter> runtimeFilters;
     private final OperatorContext context;
     private final List<Morsel> morsels = new ArrayList<>();
 
     private record Morsel(PinnedSource source, RowGroupView view, int fromRow, int toRow) {}
 
-    private TableScans(TableScan scan, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
+    private TableScans(TableScan scan, List<ColumnFilter> runtimeFilters, OperatorContext context) {
         this.scan = scan;
         this.runtimeFilters = runtimeFilters;
         this.context = context;
@@ -34,7 +34,7 @@ public final class TableScans implements MorselSource {
     }
 
     public static MorselSource open(
-            TableScan scan, List<PinnedSource> sources, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
+            TableScan scan, List<PinnedSource> sources, List<ColumnFilter> runtimeFilters, OperatorContext context) {
         TableScans source = new TableScans(scan, runtimeFilters, context);
         source.listMorsels(sources);
         return source;

@@ -150,7 +150,7 @@ class AggregateCacheTest {
 
     private List<String> scanRows(Aggregate node, List<PinnedSource> sources) {
         ThreadedContext context = new ThreadedContext(1 << 30, directory);
-        BlockingOperator operator = Aggregations.create(node, context);
+        BlockingOperator operator = Aggregations.create(node, () -> _ -> {}, context);
         context.runPipeline(
                 TableScans.open((TableScan) node.input(), sources, List.of(), context), operator::createSink);
         return formatRows(operator.finishInput(), node);

@@ -14,8 +14,9 @@ import io.livemirror.execution.expression.Expression.Or;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.MorselSource;
-import io.livemirror.execution.operator.RuntimeFilter;
+import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +88,7 @@ class TableScansTest {
 
     @Test
     void runtimeFilterRemovesRows() {
-        RuntimeFilter evenIds = new EvenValueFilter(ModelTable.ID.index(), 11_000, false);
+        ColumnFilter evenIds = new ColumnFilter(ModelTable.ID.index(), new EvenValueFilter(11_000, false));
         List<String> expected = scanRows(compareId(">=", 11_000), 1, List.of()).stream()
                 .filter(row -> row.matches(".*[02468]]"))
                 .toList();
@@ -99,7 +100,7 @@ class TableScansTest {
         Expression accepted = new Or(List.of(
                 new IsNull(ModelTable.HUB),
                 ExpressionResolver.resolveOperator(">=", ModelTable.HUB, Literal.ofLong(DataType.INTEGER, 100))));
-        assertThat(scanRows(null, 3, List.of(new EvenValueFilter(ModelTable.HUB.index(), 100, true))))
+        assertThat(scanRows(null, 3, List.of(new ColumnFilter(ModelTable.HUB.index(), new EvenValueFilter(100, true)))))
                 .isEqualTo(scanRows(accepted, 3, List.of()));
     }
 
@@ -113,29 +114,18 @@ class TableScansTest {
     }
 
     /** Accepts the values from {@code minimum}; unless it accepts null, only the even ones. */
-    private record EvenValueFilter(int column, long minimum, boolean acceptsNull) implements RuntimeFilter {
+    private record EvenValueFilter(long minimum, boolean acceptsNull) implements ValueFilter {
         @Override
-        public int getColumn() {
-            return column;
+        public Bounds getBounds() {
+            return new Bounds(minimum, Long.MAX_VALUE, acceptsNull);
         }
 
         @Override
-        public long getMinimum() {
-            return minimum;
+        public MemberTest findMemberTest() {
+            return acceptsNull ? null : EvenValueFilter::filterValues;
         }
 
-        @Override
-        public long getMaximum() {
-            return Long.MAX_VALUE;
-        }
-
-        @Override
-        public boolean hasValueFilter() {
-            return !acceptsNull;
-        }
-
-        @Override
-        public int filterValues(long[] values, int count, int[] selection) {
+        private static int filterValues(long[] values, int count, int[] selection) {
             int keptCount = 0;
             for (int index = 0; index < count; index++) {
                 selection[keptCount] = index;
@@ -149,7 +139,7 @@ class TableScansTest {
         return ExpressionResolver.resolveOperator(operator, ModelTable.ID, Literal.ofLong(DataType.BIGINT, value));
     }
 
-    private List<String> scanRows(Expression filter, int outputColumnCount, List<RuntimeFilter> runtimeFilters) {
+    private List<String> scanRows(Expression filter, int outputColumnCount, List<ColumnFilter> runtimeFilters) {
         TableScan scan = new TableScan(ModelTable.SCHEMA, ModelTable.COLUMN_IDS, outputColumnCount, filter);
         return ThreadedContext.formatRows(
                 TableScans.open(scan, List.of(table.pinSource(1, snapshot)), runtimeFilters, context),

@@ -28,7 +28,7 @@ final class FunctionBinder {
     private static final List<String> MAKE_INTERVAL_PARAMETERS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
     /** The aggregates whose result shows the order of their input. */
-    private static final Set<String> ORDER_SENSITIVE_AGGREGATES =
+    static final Set<String> ORDER_SENSITIVE_AGGREGATES =
             Set.of("array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg");
 
     private final ExpressionBinder binder;

@@ -83,9 +83,10 @@ final class WindowBinder {
                 .toList();
         List<OrderKey> orderKeys = new ArrayList<>(FunctionBinder.bindSortItems(definition.orderBy(), binder));
         WindowFrame frame = definition.frame() == null ? WindowFrame.DEFAULT : bindFrame(definition.frame(), orderKeys);
-        if (name.equals("row_number") && orderKeys.isEmpty() && !calls.isGrouped) {
-            // PostgreSQL numbers the rows of a sorted subquery in their order.
+        if (orderKeys.isEmpty() && !calls.isGrouped && dependsOnRowOrder(name, frame)) {
+            // PostgreSQL reads the rows of a sorted subquery in their order. They remain peers, so RANGE includes all.
             orderKeys.addAll(calls.input.findOrdering());
+            frame = frame.unit() == WindowFrame.Unit.ROWS ? frame : frame.extendToPartition();
         }
         context.pendingOperators.addOperator(
                 List.of(invocation.column()),
@@ -162,6 +163,21 @@ final class WindowBinder {
                 base.orderBy().isEmpty() ? definition.orderBy() : base.orderBy(),
                 definition.frame(),
                 definition.position());
+    }
+
+    /** Returns whether a call without ORDER BY shows the order of its rows, and does not need them to be peers. */
+    private static boolean dependsOnRowOrder(String name, WindowFrame frame) {
+        boolean excludesPeers =
+                frame.exclusion() == WindowFrame.Exclusion.GROUP || frame.exclusion() == WindowFrame.Exclusion.TIES;
+        return switch (name) {
+            case "rank", "dense_rank", "percent_rank", "cume_dist" -> false;
+            case "row_number", "ntile", "lag", "lead" -> true;
+            case "first_value", "last_value", "nth_value" -> !excludesPeers;
+            default ->
+                !excludesPeers
+                        && (frame.unit() == WindowFrame.Unit.ROWS
+                                || FunctionBinder.ORDER_SENSITIVE_AGGREGATES.contains(name));
+        };
     }
 
     /** Binds a frame. An offset in RANGE mode can widen the type of the key in {@code orderKeys}. */

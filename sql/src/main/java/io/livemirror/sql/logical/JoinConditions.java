@@ -23,7 +23,7 @@ public final class JoinConditions {
      */
     public static @Nullable Comparison orientEquality(Expression conjunct, ColumnSet left, ColumnSet right) {
         if (!(conjunct instanceof Comparison(ComparisonOperator operator, Expression first, Expression second))
-                || (operator != ComparisonOperator.EQUAL && operator != ComparisonOperator.NOT_DISTINCT)
+                || !operator.isEquality()
                 || ExpressionProperties.isVolatile(conjunct)) {
             return null;
         } else if (readsOnly(first, left, right) && readsOnly(second, right, left)) {

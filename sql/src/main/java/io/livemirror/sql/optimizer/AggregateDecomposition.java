@@ -14,6 +14,8 @@ import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +61,15 @@ record AggregateDecomposition(
             decomposition.results.add(new Assignment(call.column(), Coercions.castExplicitly(result, type)));
         }
         return decomposition;
+    }
+
+    /** Returns the plan that groups {@code input} by {@code lowerKeys}, and those groups by {@code keys}, a subset. */
+    LogicalNode buildPlan(
+            LogicalNode input, List<Assignment> lowerKeys, List<Assignment> keys, ColumnAllocator allocator) {
+        Aggregate lower = new Aggregate(lowerKeys.stream().distinct().toList(), lowerCalls);
+        Aggregate upper = new Aggregate(
+                Assignment.getColumns(keys).stream().map(allocator::createKey).toList(), upperCalls);
+        return LogicalNode.of(upper, LogicalNode.of(lower, input)).addColumns(results);
     }
 
     /**

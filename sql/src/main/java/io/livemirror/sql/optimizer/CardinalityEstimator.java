@@ -1,7 +1,6 @@
 package io.livemirror.sql.optimizer;
 
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
@@ -46,6 +45,9 @@ public final class CardinalityEstimator {
     private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
     /** The keys of one join are usually correlated, so each after the most selective one removes few rows. */
     private static final double MAX_SECONDARY_KEY_VALUE_COUNT = 30;
+
+    /** A leading column of a composite primary key repeats, however wide its range is. */
+    private static final double MIN_ROWS_PER_KEY_PREFIX = 4;
 
     private final IdentityHashMap<LogicalNode, Double> rowCounts = new IdentityHashMap<>();
     private final Map<Integer, ColumnEstimate> columns = new HashMap<>();
@@ -117,6 +119,10 @@ public final class CardinalityEstimator {
                             .columnRanges()
                             .get(schema.columns().get(index).id()),
                     rowCount);
+            if (primaryKey.contains(column) && !primaryKey.getLast().equals(column)) {
+                estimate = estimate.withDistinctCount(
+                        Math.min(estimate.distinctCount(), rowCount / MIN_ROWS_PER_KEY_PREFIX));
+            }
             // A key that repeats in every source has fewer values than the table has rows.
             double keyCount = primaryKey.size() == 1 ? estimate.getDistinctCount(rowCount) : rowCount;
             columns.put(
@@ -208,8 +214,7 @@ public final class CardinalityEstimator {
         List<Expression> others = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             if (conjunct instanceof Comparison comparison
-                    && (comparison.operator() == ComparisonOperator.EQUAL
-                            || comparison.operator() == ComparisonOperator.NOT_DISTINCT)) {
+                    && comparison.operator().isEquality()) {
                 equalities.add(List.of(comparison.left(), comparison.right()));
             } else {
                 others.add(conjunct);

@@ -56,7 +56,7 @@ record DistinctAggregateRewriter(ColumnAllocator allocator) {
                 .toList();
         AggregateDecomposition decomposition = AggregateDecomposition.of(
                 aggregate.calls().stream().filter(call -> !call.isDistinct()).toList(), allocator);
-        List<AggregateInvocation> upperCalls = new ArrayList<>(decomposition.upperCalls());
+        List<AggregateInvocation> upperCalls = decomposition.upperCalls();
         List<Assignment> lowerKeys = new ArrayList<>(aggregate.keys());
         LogicalNode rows = input;
         if (arguments.size() == 1) {
@@ -77,13 +77,7 @@ record DistinctAggregateRewriter(ColumnAllocator allocator) {
                 call.column(),
                 call.name(),
                 List.of(arguments.get(values.indexOf(getFilteredArgument(call))).column()))));
-        Aggregate lower = new Aggregate(lowerKeys.stream().distinct().toList(), decomposition.lowerCalls());
-        Aggregate upper = new Aggregate(
-                Assignment.getColumns(aggregate.keys()).stream()
-                        .map(allocator::createKey)
-                        .toList(),
-                upperCalls);
-        return LogicalNode.of(upper, LogicalNode.of(lower, rows)).addColumns(decomposition.results());
+        return decomposition.buildPlan(rows, lowerKeys, aggregate.keys(), allocator);
     }
 
     private static Expression getFilteredArgument(AggregateInvocation call) {

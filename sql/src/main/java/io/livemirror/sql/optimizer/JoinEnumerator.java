@@ -123,7 +123,7 @@ final class JoinEnumerator {
         boolean hasKey = !join.membershipTests().isEmpty()
                 || join.conjuncts().stream()
                         .anyMatch(conjunct -> conjunct instanceof Comparison comparison
-                                && comparison.operator() == ComparisonOperator.EQUAL);
+                                && comparison.operator().isEquality());
         double cost = left.cost
                 + right.cost
                 + rowCount

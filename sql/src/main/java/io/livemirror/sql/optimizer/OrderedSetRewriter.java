@@ -60,9 +60,8 @@ record OrderedSetRewriter(ColumnAllocator allocator) {
         Assignment value = allocator.createKey(calls.getFirst().arguments().getFirst());
         ColumnReference weight = allocator.allocateColumn(DataType.BIGINT);
         AggregateDecomposition decomposition = AggregateDecomposition.of(selectCalls(aggregate, false), allocator);
-        List<AggregateInvocation> lowerCalls = new ArrayList<>(decomposition.lowerCalls());
-        lowerCalls.add(AggregateInvocation.of(weight, "count", List.of()));
-        List<AggregateInvocation> upperCalls = new ArrayList<>(decomposition.upperCalls());
+        decomposition.lowerCalls().add(AggregateInvocation.of(weight, "count", List.of()));
+        List<AggregateInvocation> upperCalls = decomposition.upperCalls();
         for (AggregateInvocation call : calls) {
             List<Expression> arguments = new ArrayList<>(call.arguments());
             arguments.set(0, value.column());
@@ -78,12 +77,6 @@ record OrderedSetRewriter(ColumnAllocator allocator) {
         }
         List<Assignment> lowerKeys = new ArrayList<>(aggregate.keys());
         lowerKeys.add(value);
-        Aggregate lower = new Aggregate(lowerKeys.stream().distinct().toList(), lowerCalls);
-        Aggregate upper = new Aggregate(
-                Assignment.getColumns(aggregate.keys()).stream()
-                        .map(allocator::createKey)
-                        .toList(),
-                upperCalls);
-        return LogicalNode.of(upper, LogicalNode.of(lower, input)).addColumns(decomposition.results());
+        return decomposition.buildPlan(input, lowerKeys, aggregate.keys(), allocator);
     }
 }

@@ -1,6 +1,5 @@
 package io.livemirror.sql.optimizer;
 
-import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.And;
 import io.livemirror.execution.expression.Expression.Call;
@@ -103,9 +102,7 @@ final class OuterJoinSimplifier {
                         case Call call
                         when STRICT_FUNCTIONS.contains(call.name()) -> findStrictColumns(call.arguments());
                         case Comparison comparison
-                        when comparison.operator() != ComparisonOperator.DISTINCT
-                                && comparison.operator() != ComparisonOperator.NOT_DISTINCT ->
-                            findStrictColumns(Expressions.getChildren(expression));
+                        when comparison.operator().isStrict() -> findStrictColumns(Expressions.getChildren(expression));
                         default -> ColumnSet.EMPTY;
                     });
         }

@@ -84,27 +84,20 @@ public final class KeySet implements ValueFilter {
     }
 
     @Override
-    public long getMinimum() {
+    public Bounds getBounds() {
+        return new Bounds(minimum, maximum, false);
+    }
+
+    @Override
+    public @Nullable MemberTest findMemberTest() {
+        return testedCount < SAMPLED_VALUE_COUNT || acceptedCount < testedCount / 4 * 3 ? this::filterValues : null;
+    }
+
+    long getMinimum() {
         return minimum;
     }
 
-    @Override
-    public long getMaximum() {
-        return maximum;
-    }
-
-    @Override
-    public boolean acceptsNull() {
-        return false;
-    }
-
-    @Override
-    public boolean hasValueFilter() {
-        return testedCount < SAMPLED_VALUE_COUNT || acceptedCount < testedCount / 4 * 3;
-    }
-
-    @Override
-    public int filterValues(long[] values, int count, int[] selection) {
+    private int filterValues(long[] values, int count, int[] selection) {
         int selectedCount = selectMembers(values, count, selection);
         if (testedCount < SAMPLED_VALUE_COUNT) {
             testedCount += count;

@@ -4,6 +4,7 @@ import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowSearch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,17 +87,10 @@ final class KeyRanges {
         }
         Key splitter = splitters.get(rangeIndex - 1);
         ColumnVector[] keys = getKeys(run);
-        int low = 0;
-        int high = run.end();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (order.compareRows(keys, run.sortedRows()[middle], splitter.vectors, splitter.row, 0) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return RowSearch.findFirst(
+                0,
+                run.end(),
+                index -> order.compareRows(keys, run.sortedRows()[index], splitter.vectors, splitter.row, 0) >= 0);
     }
 
     private ColumnVector[] getKeys(MemoryRun run) {

@@ -7,9 +7,7 @@ import io.livemirror.execution.plan.SortKey;
 /** The range of first-key values that can still be among the top N rows. All threads of a top-N narrow it. */
 final class TopNThreshold implements ValueFilter {
     private final SortKey key;
-    private volatile long minimum = Long.MIN_VALUE;
-    private volatile long maximum = Long.MAX_VALUE;
-    private volatile boolean acceptsNull = true;
+    private volatile Bounds bounds = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE, true);
 
     TopNThreshold(SortKey key) {
         this.key = key;
@@ -17,43 +15,21 @@ final class TopNThreshold implements ValueFilter {
 
     /** States that N rows sort at or before {@code value}. */
     synchronized void narrowRange(long value) {
-        if (key.isDescending()) {
-            minimum = Math.max(minimum, value);
-        } else {
-            maximum = Math.min(maximum, value);
-        }
-        acceptsNull = key.isNullsFirst();
+        bounds = key.isDescending()
+                ? new Bounds(Math.max(bounds.minimum(), value), Long.MAX_VALUE, key.isNullsFirst())
+                : new Bounds(Long.MIN_VALUE, Math.min(bounds.maximum(), value), key.isNullsFirst());
     }
 
     @Override
-    public long getMinimum() {
-        return minimum;
-    }
-
-    @Override
-    public long getMaximum() {
-        return maximum;
-    }
-
-    @Override
-    public boolean acceptsNull() {
-        return acceptsNull;
-    }
-
-    @Override
-    public boolean hasValueFilter() {
-        return false;
-    }
-
-    @Override
-    public int filterValues(long[] values, int count, int[] selection) {
-        return selectRows(new LongVector(values, null), count, selection);
+    public Bounds getBounds() {
+        return bounds;
     }
 
     int selectRows(LongVector keys, int count, int[] selection) {
-        long low = minimum;
-        long high = maximum;
-        boolean isNullAccepted = acceptsNull;
+        Bounds current = bounds;
+        long low = current.minimum();
+        long high = current.maximum();
+        boolean isNullAccepted = current.acceptsNull();
         long[] values = keys.values();
         int selectedCount = 0;
         for (int row = 0; row < count; row++) {

@@ -7,6 +7,7 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
+import io.livemirror.execution.operator.RowSearch;
 import io.livemirror.execution.operator.window.WindowRows.Page;
 import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.plan.WindowFrame;

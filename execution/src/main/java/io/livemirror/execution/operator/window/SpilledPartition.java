@@ -7,6 +7,7 @@ import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.operator.RowSearch;
 import io.livemirror.execution.operator.sort.SortOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

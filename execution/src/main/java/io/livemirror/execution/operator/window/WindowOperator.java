@@ -11,6 +11,7 @@ import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.RowSearch;
 import io.livemirror.execution.operator.sort.SortOperator;
 import io.livemirror.execution.operator.window.WindowRows.Page;
 import io.livemirror.execution.plan.PlanNode.Window;

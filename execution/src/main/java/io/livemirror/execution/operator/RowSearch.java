@@ -1,13 +1,13 @@
-package io.livemirror.execution.operator.window;
+package io.livemirror.execution.operator;
 
 import java.util.function.IntPredicate;
 
 /** Searches a range of indexes for the first at which a condition holds. It must hold for all later ones too. */
-final class RowSearch {
+public final class RowSearch {
     private RowSearch() {}
 
     /** Returns the first accepted index from {@code start} to before {@code end}, or {@code end}. */
-    static int findFirst(int start, int end, IntPredicate isAccepted) {
+    public static int findFirst(int start, int end, IntPredicate isAccepted) {
         int low = start;
         int high = end;
         while (low < high) {
@@ -22,7 +22,7 @@ final class RowSearch {
     }
 
     /** Equals {@link #findFirst}, but reads no index that is twice as far from {@code start} as the result. */
-    static int findFirstFromStart(int start, int end, IntPredicate isAccepted) {
+    public static int findFirstFromStart(int start, int end, IntPredicate isAccepted) {
         int low = start;
         long step = 1;
         while (step <= end - low && !isAccepted.test((int) (low + step - 1))) {
