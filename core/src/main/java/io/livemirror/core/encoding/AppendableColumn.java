@@ -116,7 +116,10 @@ public final class AppendableColumn implements EncodedColumn {
     public static long prefetchTails(AppendableColumn[] columns, int count) {
         long bits = 0;
         for (AppendableColumn column : columns) {
-            bits += column.generation.tailMinimum + column.tail.getRowCount();
+            bits += column.generation.tailMinimum + column.generation.encodedByteSize + column.tail.getRowCount();
+        }
+        for (AppendableColumn column : columns) {
+            bits += column.tail.touchArrayLengths();
         }
         for (AppendableColumn column : columns) {
             bits += column.tail.touchEnd(count);

@@ -68,6 +68,11 @@ public final class VectorBuffer {
         return dataSize;
     }
 
+    /** Returns a meaningless value that depends on the array lengths, on which {@link #touchEnd} branches. */
+    long touchArrayLengths() {
+        return (long) longs.length + starts.length + lengths.length + data.length + nulls.length;
+    }
+
     /**
      * Returns a meaningless value that depends on the cache lines that appending {@code count} rows writes. Stores
      * complete in order, so their misses would not overlap as those of loads do.

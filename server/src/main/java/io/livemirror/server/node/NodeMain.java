@@ -3,6 +3,7 @@ package io.livemirror.server.node;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.server.cli.ErrorMessages;
 import io.livemirror.server.config.NodeConfig;
+import io.livemirror.storage.memory.HeapPages;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -20,6 +21,7 @@ public final class NodeMain {
     public static void main(String[] arguments) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltAfter(error));
         stopWithOwner();
+        Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::collapseHeap);
         try {
             NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));
             Node node = Node.start(config, NodeMain::haltAfter);

@@ -85,6 +85,8 @@ final class CheckpointTask implements Task {
             output.write(Envelope.encodeJson(manifest));
             name = objects.uploadObject(output, term, ObjectName.Kind.CHECKPOINT);
         }
+        // The first file has missed the deletions of all later uploads, which would make the install take milliseconds.
+        flushes.forEach(FileWriteTask::copyNewDeletions);
     }
 
     private void uploadDeletions() throws IOException {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -18,6 +19,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class DeletionChain extends HistoryLog {
     /** Bounds the time of one collapse to about half a millisecond. */
     private static final int MAX_TRIMMED_CHUNK_COUNT = 24;
+
+    /** Sparser rows are added to a set one by one. */
+    private static final int MAX_WORDS_PER_ROW = 16;
 
     private volatile List<CollapsedSet> collapsedSets = List.of();
     private volatile long completeAfterTimestamp;
@@ -155,8 +159,15 @@ public final class DeletionChain extends HistoryLog {
 
     private static RoaringBitmap collectRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
         int[] rowIndexes = listRows(entries, afterTimestamp, throughTimestamp);
-        // The set appends an ascending value, but searches and shifts an array for any other.
-        Arrays.sort(rowIndexes);
-        return RoaringBitmap.bitmapOf(rowIndexes);
+        int wordCount = Arrays.stream(rowIndexes).max().orElse(0) / Long.SIZE + 1;
+        if (wordCount > MAX_WORDS_PER_ROW * rowIndexes.length) {
+            return RoaringBitmap.bitmapOf(rowIndexes);
+        }
+        // Adding each row to the set would search and shift an array.
+        long[] words = new long[wordCount];
+        for (int rowIndex : rowIndexes) {
+            words[rowIndex >>> 6] |= 1L << rowIndex;
+        }
+        return BitSetUtil.bitmapOf(words);
     }
 }

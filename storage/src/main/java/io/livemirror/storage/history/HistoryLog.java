@@ -46,12 +46,10 @@ public abstract class HistoryLog {
         return lastTimestamp + (tail == null ? 0 : tailEntryCount);
     }
 
-    /** Returns a value that depends on the cache lines that the next append writes, so that a batch can load them early. */
+    /** Returns a value that depends on the cache lines that the next append starts in, so that a batch can load them early. */
     public final long touchTail() {
         HistoryChunk chunk = tail;
-        return chunk == null
-                ? 0
-                : chunk.getFirstTimestamp() + tailEntries[Math.min(2 * tailEntryCount, tailEntries.length - 1)];
+        return chunk == null ? 0 : chunk.getFirstTimestamp() + tailEntries[2 * tailEntryCount - 1];
     }
 
     /** Drops all entries. */

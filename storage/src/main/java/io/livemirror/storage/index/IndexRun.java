@@ -81,9 +81,14 @@ public final class IndexRun implements AutoCloseable {
         return partitions;
     }
 
+    /** Returns a meaningless value that depends on the array lengths, on which {@link #touchSummaries} branches. */
+    long touchArrayLengths() {
+        return (long) summaries.length + partitions.length;
+    }
+
     /** Returns a meaningless value that depends on the lines that a search for partitions reads. */
     long touchSummaries() {
-        return CacheLines.touchArray(summaries) + partitions.length;
+        return CacheLines.touchArray(summaries);
     }
 
     /** Stores those of the first {@code count} of {@code indexes} whose codes are in bounds, and returns how many. */

@@ -52,9 +52,14 @@ public final class RecentKeyTable implements AutoCloseable {
         shrinkCursor = 0;
     }
 
+    /** Returns a meaningless value that depends on the array lengths, on which {@link #touchDirectory} branches. */
+    public long touchArrayLengths() {
+        return (long) addresses.length + entryCounts.length + spanShifts.length;
+    }
+
     /** Returns a meaningless value that depends on the directory, so that a caller can load it early. */
     public long touchDirectory() {
-        return CacheLines.touchArray(addresses) + entryCounts.length + spanShifts.length;
+        return CacheLines.touchArray(addresses);
     }
 
     /**

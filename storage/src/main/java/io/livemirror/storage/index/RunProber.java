@@ -58,7 +58,7 @@ public final class RunProber {
     private void touchRuns(IndexRun[] runs) {
         long bits = 0;
         for (IndexRun run : runs) {
-            bits += run.getPartitions().length;
+            bits += run.touchArrayLengths();
         }
         for (IndexRun run : runs) {
             bits += run.touchSummaries();

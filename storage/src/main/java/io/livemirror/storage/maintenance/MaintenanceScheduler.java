@@ -27,7 +27,7 @@ public final class MaintenanceScheduler {
 
     private static final long MEDIUM_PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
     private static final long HIGH_PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    /** A table without changes or jobs for this long is idle. */
+    /** A table without changes or jobs for this long is idle, and so is one that has never had a row. */
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** An idle table that still has history or postponed jobs is visited once in this many rounds. */
@@ -170,7 +170,7 @@ public final class MaintenanceScheduler {
     private void queueWatchedTables(long nowNanos) {
         for (Iterator<TableEntry> iterator = watchedEntries.iterator(); iterator.hasNext(); ) {
             TableEntry entry = iterator.next();
-            boolean isIdle = nowNanos - entry.lastActiveNanos >= IDLE_NANOS;
+            boolean isIdle = nowNanos - entry.lastActiveNanos >= IDLE_NANOS || entry.table.getNextRowId() == 0;
             if (entry.table.isClosed() || (isIdle && !entry.hasRemainingWork())) {
                 iterator.remove();
             } else if (!isIdle || roundCount % IDLE_ROUND_INTERVAL == 0) {

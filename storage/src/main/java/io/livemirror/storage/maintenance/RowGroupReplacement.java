@@ -47,11 +47,17 @@ public abstract class RowGroupReplacement implements Task {
     @Override
     public final void prepare() throws IOException {
         target = createTarget();
-        // The chains are complete through the watermark. Copying that much here keeps the install step short.
-        copiedThroughTimestamp = context.snapshots().getWatermark();
+        copiedThroughTimestamp = timestamp;
+        copyNewDeletions();
+    }
+
+    /** Copies the deletions through the watermark, up to which the chains are complete, so that the install is short. */
+    public final void copyNewDeletions() {
+        long watermark = context.snapshots().getWatermark();
         if (target != null) {
-            target.copyDeletions(sources, timestamp, copiedThroughTimestamp);
+            target.copyDeletions(sources, copiedThroughTimestamp, watermark);
         }
+        copiedThroughTimestamp = watermark;
     }
 
     @Override

@@ -25,7 +25,9 @@ public final class NativeMemory {
         HUGE_PAGES(14),
         /** Takes the page faults in the system call. In Java code they would delay every safepoint. */
         POPULATE_READ(22),
-        POPULATE_WRITE(23);
+        POPULATE_WRITE(23),
+        /** Copies the range into huge pages before it returns. Linux 6.1 or later. */
+        COLLAPSE(25);
 
         private final int code;
 

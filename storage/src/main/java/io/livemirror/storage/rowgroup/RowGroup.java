@@ -141,6 +141,11 @@ public final class RowGroup {
         return deletedCount + (object == null ? id : firstRowId);
     }
 
+    /** Like {@link #touchFields}, for the objects that a deletion reaches from this one. */
+    public long touchParts() {
+        return chain.touchFields() + rowIds.getWordAddress(0) + liveBits.length;
+    }
+
     /** Returns the bitmap word of a row. */
     public long getLiveWord(int rowIndex) {
         return liveBits[rowIndex >>> 6];

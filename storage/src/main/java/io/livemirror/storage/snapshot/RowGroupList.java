@@ -42,9 +42,32 @@ public final class RowGroupList {
         return rowId >= firstRowIds[index] && rowId < endRowIds[index] ? groups[index] : null;
     }
 
+    /** Returns a meaningless value that depends on the array lengths, on which the other touches branch. */
+    public long touchArrayLengths() {
+        return (long) groups.length + firstRowIds.length + endRowIds.length;
+    }
+
+    /** Returns a meaningless value that depends on the newest {@code maxCount} row groups. */
+    public long touchGroups(int maxCount) {
+        long bits = 0;
+        for (int index = Math.max(0, groups.length - maxCount); index < groups.length; index++) {
+            bits += groups[index].touchFields();
+        }
+        return bits;
+    }
+
+    /** Like {@link #touchGroups}, for the objects that those row groups refer to. */
+    public long touchGroupParts(int maxCount) {
+        long bits = 0;
+        for (int index = Math.max(0, groups.length - maxCount); index < groups.length; index++) {
+            bits += groups[index].touchParts();
+        }
+        return bits;
+    }
+
     /** Returns a meaningless value that depends on the lines that {@link #findGroup} reads. */
     public long touchBounds() {
-        return CacheLines.touchArray(firstRowIds) + CacheLines.touchArray(endRowIds) + groups.length;
+        return CacheLines.touchArray(firstRowIds) + CacheLines.touchArray(endRowIds);
     }
 
     /** Returns the row groups whose ranges intersect the given one. */

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * ids are the same on every replica. It holds only scratch space, and serves all sources of one thread.
  */
 final class ChangeReplayer {
-    private static final int MAX_SLICE_CHANGE_COUNT = 256;
+    /** The cache lines that this many changes load early are still in the L2 cache when they are used. */
+    private static final int SLICE_CHANGE_COUNT = 256;
+
+    /** Partial updates have longer slices, so that more of them share the cost of opening a block. */
+    private static final int MAX_SLICE_CHANGE_COUNT = 2048;
 
     private final long[] codes = new long[2 * MAX_SLICE_CHANGE_COUNT];
     private final RowLocator locator = new RowLocator(codes.length);
@@ -97,7 +101,8 @@ final class ChangeReplayer {
 
         private int prepareSlice(int startIndex) {
             byte[] operations = changes.operations();
-            int limitIndex = Math.min(operations.length, startIndex + MAX_SLICE_CHANGE_COUNT);
+            int maxChangeCount = changes.omitted() == null ? SLICE_CHANGE_COUNT : MAX_SLICE_CHANGE_COUNT;
+            int limitIndex = Math.min(operations.length, startIndex + maxChangeCount);
             sliceFirstRowId = timeline.getNextRowId();
             activeGroup = null;
             long capacity = 1;

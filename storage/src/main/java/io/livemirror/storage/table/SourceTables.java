@@ -128,6 +128,18 @@ public final class SourceTables {
             bits += table.touchArrays();
             markChanged(table);
         }
+        for (int index = 0; index < batchTables.length; index++) {
+            bits += batchTables[index]
+                    .getVersion()
+                    .groups()
+                    .touchGroups(changes.get(index).getChangeCount() / 2);
+        }
+        for (int index = 0; index < batchTables.length; index++) {
+            bits += batchTables[index]
+                    .getVersion()
+                    .groups()
+                    .touchGroupParts(changes.get(index).getChangeCount() / 2);
+        }
         touchedBits = bits;
         return batchTables;
     }

@@ -88,7 +88,8 @@ public final class TableStore {
         RowGroup last = current.groups().getLast();
         return current.epochs().getLast().floorRowId()
                 + current.runs().length
-                + recentKeys.getByteSize()
+                + recentKeys.touchArrayLengths()
+                + current.groups().touchArrayLengths()
                 + timeline.touchTail()
                 + (last == null ? 0 : last.getData().getSchemaVersion());
     }

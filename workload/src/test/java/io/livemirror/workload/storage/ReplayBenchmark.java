@@ -13,6 +13,7 @@ import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.engine.LocalStorageEngine;
+import io.livemirror.storage.memory.HeapPages;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Workload;
@@ -35,8 +36,9 @@ import org.HdrHistogram.Histogram;
  * simulated time at 73,000 changes a second per source. Arguments: sources, preloaded rows, simulated seconds.
  */
 public final class ReplayBenchmark implements Clock {
-    private static final long SOURCE_RATE = Long.getLong("sourceRate", 73_000);
-    /** What a default node has for each of its 32 replicas. */
+    private static final long SOURCE_RATE = 73_000;
+    private static final int NODE_REPLICA_COUNT = 32;
+    /** What a default node has for each of its replicas. */
     private static final long REPLICA_MEMORY_BYTES = 57 << 20;
 
     private static final long BATCH_MICROS = Long.getLong("batchMicros", 4_000);
@@ -60,7 +62,9 @@ public final class ReplayBenchmark implements Clock {
 
     private ReplayBenchmark(Path directory, int sourceCount, long rowCount) throws IOException {
         engine = new LocalStorageEngine(
-                StorageConfiguration.createDefault(directory.resolve("spill"), 2L * sourceCount * REPLICA_MEMORY_BYTES),
+                StorageConfiguration.createDefault(
+                        directory.resolve("spill"),
+                        Math.max(NODE_REPLICA_COUNT, 2L * sourceCount) * REPLICA_MEMORY_BYTES),
                 Disk.LOCAL,
                 new DirectoryObjectStore(directory.resolve("objects")),
                 this,
@@ -73,6 +77,7 @@ public final class ReplayBenchmark implements Clock {
     }
 
     public static void main(String[] arguments) throws IOException {
+        HeapPages.collapseHeap();
         Path directory = Files.createTempDirectory("replay-benchmark");
         try {
             new ReplayBenchmark(directory, Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]))
