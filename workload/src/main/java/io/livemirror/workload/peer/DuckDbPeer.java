@@ -11,28 +11,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.agrona.IoUtil;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
 /**
- * An in-process DuckDB database in a temporary file. Low-cardinality text is an enum, and there are no indexes. Changes
- * are appended to one of two sets of staging tables, and applied as one delete and one insert per table.
+ * An in-process DuckDB database in a temporary file. Low-cardinality text is an enum. A batch is one delete and one
+ * append per table. The delete lists its keys, so that it uses an index; a join would scan the table for every batch.
  */
 public final class DuckDbPeer implements Peer {
-    private static final int STAGING_SET_COUNT = 2;
-
     private final Path directory = Files.createTempDirectory("livemirror-duckdb-");
     private final DuckDBConnection database;
-    private final Map<String, PreparedStatement> preparedStatements = new HashMap<>();
-    private int stagingSet;
+    private final Map<Table, DuckDBAppender> appenders = new EnumMap<>(Table.class);
 
     public DuckDbPeer() throws IOException, SQLException {
         database = DriverManager.getConnection("jdbc:duckdb:" + directory.resolve("mirror.duckdb"))
@@ -43,7 +43,7 @@ public final class DuckDbPeer implements Peer {
                         "SET threads = " + Runtime.getRuntime().availableProcessors(),
                         // An automatic checkpoint would stall the applier for seconds.
                         "SET checkpoint_threshold = '8GB'",
-                        "ATTACH ':memory:' AS staging"));
+                        "SET index_scan_max_count = 100000"));
     }
 
     @Override
@@ -61,10 +61,6 @@ public final class DuckDbPeer implements Peer {
                     table.getColumns().stream().map(DuckDbPeer::formatColumn).collect(Collectors.joining(", "))
                             + ", _source smallint";
             statements.add("CREATE TABLE %s (%s)".formatted(table.getName(), columns));
-            for (int set = 0; set < STAGING_SET_COUNT; set++) {
-                statements.add("CREATE TABLE staging.%s_%d (%s, is_new boolean, is_deleted boolean)"
-                        .formatted(table.getName(), set, columns));
-            }
         }
         ResultReader.executeStatements(database, statements);
         ParallelLoad.loadSources(this, sources.size(), (connection, table, sourceIndex) -> {
@@ -87,46 +83,70 @@ public final class DuckDbPeer implements Peer {
         return 1;
     }
 
+    /** DuckDB scans only an index of one column. */
     @Override
-    public StagedChanges stageChanges(NetChanges changes) throws SQLException {
-        stagingSet = (stagingSet + 1) % STAGING_SET_COUNT;
-        List<String> statements = new ArrayList<>();
-        for (Table table : Table.values()) {
-            String name = table.getName() + "_" + stagingSet;
-            ResultReader.executeStatements(database, List.of("TRUNCATE staging." + name));
-            try (DuckDBAppender appender = database.createAppender("staging", "main", name)) {
-                for (NetChanges.Change change : changes.getChanges(table)) {
-                    beginRow(appender, table, change.row(), change.sourceIndex())
-                            .append(change.isNew())
-                            .append(change.isDeleted())
-                            .endRow();
-                }
-            }
-            statements.add("DELETE FROM %s t USING staging.%s s WHERE NOT s.is_new AND t._source = s._source AND %s"
-                    .formatted(
-                            table.getName(),
-                            name,
-                            table.getKeyColumns().stream()
-                                    .map(column -> "t.%1$s = s.%1$s".formatted(column.name()))
-                                    .collect(Collectors.joining(" AND "))));
-            statements.add("INSERT INTO %s SELECT * EXCLUDE (is_new, is_deleted) FROM staging.%s WHERE NOT is_deleted"
-                    .formatted(table.getName(), name));
+    public void createIndexes() throws SQLException {
+        for (Table table : Table.LARGE_TABLES) {
+            ResultReader.executeStatements(
+                    database,
+                    List.of("CREATE INDEX %1$s_key ON %1$s (%2$s)"
+                            .formatted(
+                                    table.getName(),
+                                    table.getColumns().getFirst().name())));
         }
+    }
+
+    @Override
+    public StagedChanges stageChanges(NetChanges changes) {
+        List<String> deletes = Arrays.stream(Table.values())
+                .flatMap(table -> formatDelete(table, changes.getChanges(table)).stream())
+                .toList();
         return connection -> {
-            for (String sql : statements) {
-                getPreparedStatement(connection, sql).execute();
+            ResultReader.executeStatements(connection, deletes);
+            for (Table table : Table.values()) {
+                DuckDBAppender appender = getAppender(connection, table);
+                for (NetChanges.Change change : changes.getChanges(table)) {
+                    if (!change.isDeleted()) {
+                        beginRow(appender, table, change.row(), change.sourceIndex())
+                                .endRow();
+                    }
+                }
+                appender.flush();
             }
         };
     }
 
-    /** The statements belong to the connection of the only applier, and are closed with it. */
-    private PreparedStatement getPreparedStatement(Connection connection, String sql) throws SQLException {
-        PreparedStatement statement = preparedStatements.get(sql);
-        if (statement == null) {
-            statement = connection.prepareStatement(sql);
-            preparedStatements.put(sql, statement);
+    private static Optional<String> formatDelete(Table table, Collection<NetChanges.Change> changes) {
+        StringJoiner firstValues = new StringJoiner(",");
+        StringJoiner keys = new StringJoiner(",");
+        for (NetChanges.Change change : changes) {
+            if (!change.isNew()) {
+                firstValues.add(Long.toString(change.row()[0]));
+                keys.add(table.getKeyColumns().stream()
+                        .map(column -> Long.toString(change.row()[column.index()]))
+                        .collect(Collectors.joining("/", change.sourceIndex() + "/", "")));
+            }
         }
-        return statement;
+        return keys.length() == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "DELETE FROM %s WHERE %s IN (%s) AND concat_ws('/', _source, %s) IN (SELECT unnest(string_split('%s', ',')))"
+                                .formatted(
+                                        table.getName(),
+                                        table.getColumns().getFirst().name(),
+                                        firstValues,
+                                        table.formatKeyColumnNames(),
+                                        keys));
+    }
+
+    /** The appenders belong to the connection of the only applier, and are closed with it. */
+    private DuckDBAppender getAppender(Connection connection, Table table) throws SQLException {
+        DuckDBAppender appender = appenders.get(table);
+        if (appender == null) {
+            appender = connection.unwrap(DuckDBConnection.class).createAppender(table.getName());
+            appenders.put(table, appender);
+        }
+        return appender;
     }
 
     @Override

@@ -13,6 +13,9 @@ public interface Peer extends AutoCloseable {
     /** Creates the tables and bulk-loads the current rows of {@code sources}, which are in index order. */
     void loadRows(List<SourceGenerator> sources) throws SQLException;
 
+    /** Creates the indexes with which changes find their rows. */
+    void createIndexes() throws SQLException;
+
     /** Returns how many appliers should divide the sources among them. */
     int getApplierCount();
 

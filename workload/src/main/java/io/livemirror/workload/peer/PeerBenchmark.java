@@ -63,6 +63,7 @@ public final class PeerBenchmark {
             changes.sendPreload(_ -> {});
             progress.printf("Loading %,d rows%n", workload.rowCount());
             peer.loadRows(sources);
+            peer.createIndexes();
             ResultReader.executeStatements(
                     connection,
                     List.of(

@@ -64,6 +64,10 @@ public final class PostgresPeer implements Peer {
                 this,
                 sources.size(),
                 (connection, table, sourceIndex) -> copyRows(connection, table, sources.get(sourceIndex), sourceIndex));
+    }
+
+    @Override
+    public void createIndexes() throws SQLException {
         executeStatements(Arrays.stream(Table.values())
                 .flatMap(table -> Stream.of(
                         "ALTER TABLE %s ADD PRIMARY KEY (_source, %s)"
