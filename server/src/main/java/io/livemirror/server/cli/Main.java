@@ -1,5 +1,6 @@
 package io.livemirror.server.cli;
 
+import java.util.List;
 import java.util.ServiceLoader;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -14,8 +15,10 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final int USAGE_EXIT_CODE = 2;
+    private static final List<Class<?>> BUILT_IN_COMMANDS = List.of(
             ClusterCommand.class,
             NodeCommand.class,
             IngestCommand.class,
@@ -23,18 +26,26 @@ import picocli.CommandLine.ScopeType;
             SourceCommand.class,
             SecurityCommand.class,
             AdminCommand.class,
-            ExportCommand.class,
-            AutoComplete.GenerateCompletion.class,
-            CommandLine.HelpCommand.class
-        })
-public final class Main {
-    private static final int USAGE_EXIT_CODE = 2;
+            ExportCommand.class);
 
     private Main() {}
 
     public static void main(String[] arguments) {
         CommandLine commandLine = new CommandLine(new Main());
-        ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+        // Building the model of a command takes time, so only the named one is built if it is one of these.
+        List<Class<?>> namedCommands = BUILT_IN_COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        if (namedCommands.isEmpty()) {
+            BUILT_IN_COMMANDS.forEach(commandLine::addSubcommand);
+            commandLine
+                    .addSubcommand(AutoComplete.GenerateCompletion.class)
+                    .addSubcommand(CommandLine.HelpCommand.class);
+            ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+        } else {
+            namedCommands.forEach(commandLine::addSubcommand);
+        }
         commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -16,7 +16,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Base64;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
 import org.postgresql.util.PSQLState;
 
 /**
@@ -98,8 +98,10 @@ public record Credentials(
         }
         properties.putIfAbsent("loginTimeout", Long.toString(LOGIN_TIMEOUT.toSeconds()));
         try {
-            return DriverManager.getConnection(
-                    "jdbc:postgresql://%s/%s".formatted(hostAndPort, Catalog.DEFAULT_NAME), properties);
+            // DriverManager would first initialize every other driver on the class path.
+            Connection connection = new Driver()
+                    .connect("jdbc:postgresql://%s/%s".formatted(hostAndPort, Catalog.DEFAULT_NAME), properties);
+            return Objects.requireNonNull(connection);
         } catch (SQLException e) {
             if (password == null && PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState())) {
                 throw new SQLException(
