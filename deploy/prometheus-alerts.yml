@@ -25,6 +25,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $value | humanizePercentage }} of the queries are refused as stale"
+      - alert: LivemirrorNodeDown
+        expr: last_over_time(livemirror_ready[1h]) unless livemirror_ready
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} has stopped answering; its sources tolerate no second failure"
       - alert: LivemirrorNodeNotReady
         expr: livemirror_ready == 0
         for: 10m
