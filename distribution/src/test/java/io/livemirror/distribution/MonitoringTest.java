@@ -4,7 +4,6 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.PrintStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.livemirror.client.IngestClient;
@@ -19,6 +18,7 @@ import io.livemirror.server.security.Credentials;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.HexFormat;
@@ -71,6 +72,12 @@ public final class TextFormat {
 
     /** Returns the UTF-8 text of a row that is not null. */
     public static byte[] format(DataType type, ColumnVector vector, int rowIndex, ZoneId zone) {
+        if (vector instanceof LongVector longs) {
+            byte[] text = ShortValueText.formatValue(type.kind(), longs.values()[rowIndex], longs.scale(), zone);
+            if (text != null) {
+                return text;
+            }
+        }
         return switch (type.kind()) {
             case TEXT, VARCHAR, NAME, JSON, JSONB -> Values.copyBytes(vector, rowIndex);
             default ->

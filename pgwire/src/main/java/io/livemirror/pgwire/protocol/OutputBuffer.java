@@ -35,7 +35,11 @@ public final class OutputBuffer {
     }
 
     public void putBytes(byte[] bytes) {
-        reserveBytes(bytes.length).put(bytes);
+        putBytes(bytes, 0, bytes.length);
+    }
+
+    public void putBytes(byte[] bytes, int start, int length) {
+        reserveBytes(length).put(bytes, start, length);
     }
 
     /** Writes a length and the bytes, or the length -1 for null. */

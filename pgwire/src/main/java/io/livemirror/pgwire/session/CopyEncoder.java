@@ -106,13 +106,18 @@ final class CopyEncoder {
     }
 
     private void appendEscaped(byte[] value) {
-        for (byte character : value) {
+        int start = 0;
+        for (int index = 0; index < value.length; index++) {
+            byte character = value[index];
             boolean isControl = character >= '\b' && character <= '\r';
             if (isControl || character == '\\' || character == options.delimiter()) {
+                line.putBytes(value, start, index - start);
                 line.putByte('\\');
+                line.putByte(isControl ? CONTROL_ESCAPES.charAt(character - '\b') : character);
+                start = index + 1;
             }
-            line.putByte(isControl ? CONTROL_ESCAPES.charAt(character - '\b') : character);
         }
+        line.putBytes(value, start, value.length - start);
     }
 
     private boolean needsQuotes(byte[] value) {
