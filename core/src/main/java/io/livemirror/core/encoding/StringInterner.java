@@ -16,6 +16,9 @@ public final class StringInterner {
 
     private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
+    private static final int MAX_PRESIZED_BYTES = 2 << 20;
+
+    private final int expectedSize;
     private final VectorBuffer entries = new VectorBuffer(DataType.TEXT);
     private BytesVector values = (BytesVector) entries.toVector();
     private Dictionary dictionary = new Dictionary(values, 0);
@@ -32,6 +35,7 @@ public final class StringInterner {
     private int[] translatedCodes = {};
 
     public StringInterner(int expectedSize) {
+        this.expectedSize = expectedSize;
         slots = new long[Integer.highestOneBit(Math.max(expectedSize, 8)) * 4];
         descriptors = new long[slots.length / 2 + 1];
     }
@@ -73,6 +77,9 @@ public final class StringInterner {
             return;
         }
         BytesVector bytes = (BytesVector) vector;
+        if (getSize() == 0 && rowCount > 0 && rowCount < expectedSize) {
+            presizeEntries(bytes, rowCount);
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             codes[rowIndex] =
                     (int) ByteArrays.hashBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
@@ -86,6 +93,15 @@ public final class StringInterner {
                     : findOrAddEntry(
                             codes[rowIndex], bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
         }
+    }
+
+    /** Makes room for the expected strings, if they are like those of {@code sample}. Doubling would allocate thrice that. */
+    private void presizeEntries(BytesVector sample, int rowCount) {
+        long byteCount =
+                Arrays.stream(sample.lengths(), 0, rowCount).asLongStream().sum() * expectedSize / rowCount;
+        entries.extendBytes(expectedSize, Math.clamp(byteCount + byteCount / 16, 0, MAX_PRESIZED_BYTES));
+        entries.reset();
+        values = (BytesVector) entries.toVector();
     }
 
     /** Loads the likely entry of each hash in a loop without branches, in which the cache misses overlap. */
