@@ -34,6 +34,7 @@ import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -187,6 +188,18 @@ class ObjectCacheTest {
         openFiles(2 * FILE_BYTES, names.subList(0, 1));
         assertColumn(0, 0);
         assertThat(copy).hasBinaryContent(content);
+    }
+
+    @Test
+    void uploadsALargeObjectInParts() throws IOException {
+        byte[] content = new byte[(64 << 20) + 12_345];
+        new Random(1).nextBytes(content);
+        uploadStore.put("large", MemorySegment.ofArray(content));
+        store = createStore(server.getSettings().endpoint(), FILE_BYTES);
+        try (Arena arena = Arena.ofConfined()) {
+            assertThat(store.map("large", arena).mismatch(MemorySegment.ofArray(content)))
+                    .isEqualTo(-1);
+        }
     }
 
     @Test

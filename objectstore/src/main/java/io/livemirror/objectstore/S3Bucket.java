@@ -9,6 +9,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -27,12 +28,18 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /** The S3 requests of the object store, with the SDK's retries and errors as {@link IOException}s. */
 final class S3Bucket implements AutoCloseable {
     private static final int COPY_BUFFER_BYTES = 1 << 17;
+    /** A larger object is uploaded in parts, of which S3 allows 10,000. A retry repeats only one part. */
+    private static final long PART_BYTES = 64 << 20;
+
     private static final int MAX_ATTEMPT_COUNT = 4;
     private static final int MAX_CONNECTION_COUNT = 64;
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
@@ -74,10 +81,48 @@ final class S3Bucket implements AutoCloseable {
     }
 
     void put(String key, MemorySegment content) throws IOException {
+        if (content.byteSize() > PART_BYTES) {
+            call(key, () -> putParts(keyPrefix + key, content));
+            return;
+        }
         call(
                 key,
                 () -> client.putObject(
                         request -> request.bucket(settings.bucket()).key(keyPrefix + key), createBody(content)));
+    }
+
+    private CompleteMultipartUploadResponse putParts(String fullKey, MemorySegment content) {
+        String uploadId = client.createMultipartUpload(
+                        request -> request.bucket(settings.bucket()).key(fullKey))
+                .uploadId();
+        try {
+            List<CompletedPart> parts = new ArrayList<>();
+            for (long offset = 0; offset < content.byteSize(); offset += PART_BYTES) {
+                int partNumber = parts.size() + 1;
+                UploadPartResponse response = client.uploadPart(
+                        request -> request.bucket(settings.bucket())
+                                .key(fullKey)
+                                .uploadId(uploadId)
+                                .partNumber(partNumber),
+                        createBody(content.asSlice(offset, Math.min(PART_BYTES, content.byteSize() - offset))));
+                parts.add(CompletedPart.builder()
+                        .partNumber(partNumber)
+                        .eTag(response.eTag())
+                        .build());
+            }
+            return client.completeMultipartUpload(request -> request.bucket(settings.bucket())
+                    .key(fullKey)
+                    .uploadId(uploadId)
+                    .multipartUpload(upload -> upload.parts(parts)));
+        } catch (SdkException e) {
+            try {
+                client.abortMultipartUpload(request ->
+                        request.bucket(settings.bucket()).key(fullKey).uploadId(uploadId));
+            } catch (SdkException abortFailure) {
+                e.addSuppressed(abortFailure);
+            }
+            throw e;
+        }
     }
 
     boolean putIfAbsent(String key, MemorySegment content) throws IOException {
