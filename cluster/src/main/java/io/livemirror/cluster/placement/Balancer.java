@@ -29,10 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class Balancer implements MessageReceiver, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
     private static final int TAKEOVER_ROUND_COUNT = 3;
-    /** A node that is silent for this many rounds has its replicas replaced. */
-    private static final int LOST_ROUND_COUNT = 120;
-    /** One ready report could predate the creation of a replica that the catalog has just placed. */
-    private static final int SETTLED_ROUND_COUNT = 2;
 
     private final CatalogService catalogs;
     private final Transport transport;
@@ -40,8 +36,7 @@ public final class Balancer implements MessageReceiver, AutoCloseable {
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("balancer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final Map<Integer, LoadReport> receivedReports = new ConcurrentHashMap<>();
-    private final Map<Integer, Integer> silentRoundCounts = new HashMap<>();
-    private final Map<Integer, Integer> readyRoundCounts = new HashMap<>();
+    private final NodeMonitor monitor = new NodeMonitor();
     private final SourceWeights weights = new SourceWeights();
     private int unsupervisedRoundCount;
 
@@ -83,41 +78,32 @@ public final class Balancer implements MessageReceiver, AutoCloseable {
         int localNodeId = transport.getLocalNodeId();
         if (++unsupervisedRoundCount
                 <= TAKEOVER_ROUND_COUNT * catalog.nodes().headMap(localNodeId).size()) {
-            silentRoundCounts.clear();
+            monitor.clearRounds();
             return;
         }
         Map<Integer, LoadReport> reports = new HashMap<>(receivedReports);
         receivedReports.clear();
         reports.put(localNodeId, localReports.get());
         for (int nodeId : catalog.nodes().keySet()) {
-            LoadReport report = reports.get(nodeId);
-            boolean isReady = report != null && report.ready() && report.catalogVersion() == catalog.version();
-            silentRoundCounts.put(nodeId, report == null ? silentRoundCounts.getOrDefault(nodeId, 0) + 1 : 0);
-            readyRoundCounts.put(nodeId, isReady ? readyRoundCounts.getOrDefault(nodeId, 0) + 1 : 0);
             if (nodeId != localNodeId) {
                 transport.send(nodeId, Channel.PLACEMENT);
             }
         }
+        NodeStates states = monitor.addRound(catalog, reports);
         weights.addRound(reports.values());
         // A node that is cut off would otherwise take all the others for lost.
         if (2 * reports.size() > catalog.nodes().size()) {
             try {
-                storePlan(catalog);
+                storePlan(catalog, states);
             } catch (LivemirrorException e) {
                 LOGGER.warn("Cannot change the placement: {}", e.getMessage());
             }
         }
     }
 
-    private void storePlan(Catalog catalog) {
-        Set<Integer> lostNodeIds = selectNodes(catalog, silentRoundCounts, LOST_ROUND_COUNT);
-        List<SourceDefinition> changes = new MovePlanner(
-                        catalog,
-                        selectNodes(catalog, readyRoundCounts, SETTLED_ROUND_COUNT),
-                        lostNodeIds,
-                        weights::getWeight)
-                .planRound();
-        List<Integer> unusedNodeIds = lostNodeIds.stream()
+    private void storePlan(Catalog catalog, NodeStates states) {
+        List<SourceDefinition> changes = new MovePlanner(catalog, states, weights::getWeight).planRound();
+        List<Integer> unusedNodeIds = states.lostNodeIds().stream()
                 .filter(nodeId -> !catalog.sources().isEmpty()
                         && catalog.sources().values().stream()
                                 .noneMatch(source ->
@@ -135,11 +121,5 @@ public final class Balancer implements MessageReceiver, AutoCloseable {
                 unusedNodeIds.forEach(editor::removeNode);
             }
         });
-    }
-
-    private static Set<Integer> selectNodes(Catalog catalog, Map<Integer, Integer> roundCounts, int minimumCount) {
-        return catalog.nodes().keySet().stream()
-                .filter(nodeId -> roundCounts.getOrDefault(nodeId, 0) >= minimumCount)
-                .collect(Collectors.toSet());
     }
 }

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Plans one round of placement changes. A move takes two rounds, so that a source never has too few replicas: one adds a
- * replica, and a later one, after it has caught up, removes the least suitable replica.
+ * replica, and a later one, after it has caught up, removes the least suitable replica. A leader delays every snapshot
+ * while it compiles its code, so balancing moves no leadership to a node that is not warm.
  */
 final class MovePlanner {
     /** The bound on the rate of moves: a node receives this many replicas, and more only once it has caught up. */
@@ -28,23 +29,19 @@ final class MovePlanner {
     private static final double LOAD_TOLERANCE = 0.1;
 
     private final Catalog catalog;
-    private final Set<Integer> settledNodeIds;
-    private final Set<Integer> lostNodeIds;
+    private final NodeStates nodes;
     private final IntToDoubleFunction sourceWeights;
     private final PlacementLoads loads;
     private final List<Integer> eligibleNodeIds;
     private final Map<Integer, Integer> arrivalCounts = new HashMap<>();
 
-    /** Creates a planner; a node is in {@code settledNodeIds} if all the replicas that the catalog gives it are current. */
-    MovePlanner(
-            Catalog catalog, Set<Integer> settledNodeIds, Set<Integer> lostNodeIds, IntToDoubleFunction sourceWeights) {
+    MovePlanner(Catalog catalog, NodeStates nodes, IntToDoubleFunction sourceWeights) {
         this.catalog = catalog;
-        this.settledNodeIds = settledNodeIds;
-        this.lostNodeIds = lostNodeIds;
+        this.nodes = nodes;
         this.sourceWeights = sourceWeights;
         loads = new PlacementLoads(catalog, sourceWeights);
         eligibleNodeIds = catalog.nodes().values().stream()
-                .filter(node -> !node.draining() && !lostNodeIds.contains(node.id()))
+                .filter(node -> !node.draining() && !nodes.lostNodeIds().contains(node.id()))
                 .map(NodeDefinition::id)
                 .toList();
     }
@@ -55,7 +52,7 @@ final class MovePlanner {
         boolean isSettled = true;
         for (SourceDefinition source : catalog.sources().values()) {
             if (source.placement().logNodeIds().stream()
-                    .allMatch(id -> settledNodeIds.contains(id) || lostNodeIds.contains(id))) {
+                    .allMatch(id -> nodes.settledNodeIds().contains(id) || nodes.lostNodeIds().contains(id))) {
                 repairPlacement(source).map(source::withPlacement).ifPresent(changes::add);
             } else {
                 isSettled = false;
@@ -112,8 +109,11 @@ final class MovePlanner {
         }
         int leaderId = remainingIds.contains(placement.preferredLeaderId())
                 ? placement.preferredLeaderId()
-                : Collections.min(remainingIds, loads.compareSuitability(Role.LEADER, List.of()));
-        return Optional.of(new Placement(placement.initialNodeIds(), placement.logNodeIds(), remainingIds, leaderId));
+                : Collections.min(remainingIds, Comparator.<Integer, Boolean>comparing(nodeId -> !isWarm(nodeId)).thenComparing(loads.compareSuitability(Role.LEADER, List.of())));
+        if (leaderId != placement.preferredLeaderId()) {
+            loads.addLoad(leaderId, Role.LEADER, sourceWeights.applyAsDouble(source.id()));
+        }
+        return Optional.of(assignLeader(placement, remainingIds, leaderId));
     }
 
     /** Adds a replica if removing the least suitable one afterwards would spread the zones or the load better. */
@@ -125,6 +125,7 @@ final class MovePlanner {
                     .filter(nodeId -> !nodeId.equals(leavingId))
                     .toList();
             return listCandidates(source.placement(), role)
+                    .filter(nodeId -> role != Role.LEADER || isWarm(nodeId))
                     .min(loads.compareSuitability(role, remainingIds))
                     .filter(arrivingId -> isImprovement(role, leavingId, arrivingId, remainingIds, weight))
                     .map(arrivingId -> {
@@ -151,7 +152,7 @@ final class MovePlanner {
 
     private Stream<Integer> listCandidates(Placement placement, Role role) {
         return eligibleNodeIds.stream()
-                .filter(nodeId -> settledNodeIds.contains(nodeId)
+                .filter(nodeId -> nodes.settledNodeIds().contains(nodeId)
                         && !role.getNodeIds(placement).contains(nodeId))
                 .filter(nodeId -> role == Role.LEADER
                         ? placement.servingNodeIds().contains(nodeId)
@@ -162,8 +163,7 @@ final class MovePlanner {
         Placement placement = source.placement();
         loads.addLoad(nodeId, role, sourceWeights.applyAsDouble(source.id()));
         if (role == Role.LEADER) {
-            return new Placement(
-                    placement.initialNodeIds(), placement.logNodeIds(), placement.servingNodeIds(), nodeId);
+            return assignLeader(placement, placement.servingNodeIds(), nodeId);
         }
         arrivalCounts.merge(nodeId, 1, Integer::sum);
         return new Placement(
@@ -171,6 +171,19 @@ final class MovePlanner {
                 appendAbsent(placement.logNodeIds(), nodeId),
                 role == Role.SERVING ? appendAbsent(placement.servingNodeIds(), nodeId) : placement.servingNodeIds(),
                 placement.preferredLeaderId());
+    }
+
+    private boolean isWarm(int nodeId) {
+        return nodes.warmNodeIds().contains(nodeId);
+    }
+
+    /** Queries prefer the first serving replica, so they move with the leadership and are as evenly spread. */
+    private static Placement assignLeader(Placement placement, List<Integer> servingIds, int leaderId) {
+        return new Placement(
+                placement.initialNodeIds(),
+                placement.logNodeIds(),
+                Stream.concat(Stream.of(leaderId), servingIds.stream()).distinct().toList(),
+                leaderId);
     }
 
     private static List<Integer> appendAbsent(List<Integer> nodeIds, int nodeId) {

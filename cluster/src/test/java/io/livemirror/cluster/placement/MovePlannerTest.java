@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 class MovePlannerTest {
     private Catalog catalog = Catalog.createInitial("test");
     private final Set<Integer> lostNodeIds = new HashSet<>();
+    private final Set<Integer> coldNodeIds = new HashSet<>();
     private IntToDoubleFunction weights = _ -> 1;
 
     @Test
@@ -40,6 +42,31 @@ class MovePlannerTest {
         assertThat(listLoads(Role.SERVING)).allSatisfy(load -> assertThat(load).isBetween(9.0, 12.0));
         assertThat(listLoads(Role.LOG)).allSatisfy(load -> assertThat(load).isBetween(14.0, 18.0));
         assertThat(listLoads(Role.LEADER)).allSatisfy(load -> assertThat(load).isBetween(4.0, 7.0));
+    }
+
+    @Test
+    void newSourcesAreServedByFixedPairsOfNodes() {
+        addNodes(1, 24, 1);
+        addSources(192);
+        assertThat(countDistinct(placement -> Set.copyOf(placement.servingNodeIds()))).isEqualTo(12);
+        assertThat(countDistinct(Placement::logNodeIds)).isLessThanOrEqualTo(48);
+        assertThat(listLoads(Role.LEADER)).containsOnly(8.0);
+        assertThat(listLoads(Role.SERVING)).containsOnly(16.0);
+        assertThat(converge()).isZero();
+    }
+
+    @Test
+    void addedNodeLeadsOnlyOnceItIsWarm() {
+        addNodes(1, 3, 1);
+        addSources(12);
+        addNodes(4, 4, 1);
+        coldNodeIds.add(4);
+        converge();
+        assertThat(listLoads(Role.SERVING).getLast()).isEqualTo(6);
+        assertThat(listLoads(Role.LEADER).getLast()).isZero();
+        coldNodeIds.clear();
+        converge();
+        assertThat(listLoads(Role.LEADER)).containsOnly(3.0);
     }
 
     @Test
@@ -76,10 +103,10 @@ class MovePlannerTest {
         addNodes(1, 3, 1);
         addSources(12);
         addNodes(4, 4, 1);
-        List<SourceDefinition> firstRound = new MovePlanner(catalog, Set.of(1, 2, 3, 4), Set.of(), weights).planRound();
+        List<SourceDefinition> firstRound = planRound(Set.of(1, 2, 3, 4));
         assertThat(firstRound).hasSize(2);
         edit(editor -> firstRound.forEach(editor::putSource));
-        assertThat(new MovePlanner(catalog, Set.of(1, 2, 3), Set.of(), weights).planRound())
+        assertThat(planRound(Set.of(1, 2, 3)))
                 .isEmpty();
     }
 
@@ -110,7 +137,7 @@ class MovePlannerTest {
         Set<Integer> settledNodeIds = new HashSet<>(catalog.nodes().keySet());
         settledNodeIds.removeAll(lostNodeIds);
         for (int round = 0; round < 500; round++) {
-            List<SourceDefinition> changes = new MovePlanner(catalog, settledNodeIds, lostNodeIds, weights).planRound();
+            List<SourceDefinition> changes = planRound(settledNodeIds);
             if (changes.isEmpty()) {
                 return round;
             }
@@ -118,7 +145,7 @@ class MovePlannerTest {
                 Placement previous = catalog.sources().get(source.id()).placement();
                 Placement placement = source.placement();
                 assertThat(placement.logNodeIds()).containsAll(placement.servingNodeIds());
-                assertThat(placement.servingNodeIds()).contains(placement.preferredLeaderId());
+                assertThat(placement.servingNodeIds()).startsWith(placement.preferredLeaderId());
                 assertThat(placement.logNodeIds())
                         .hasSizeGreaterThanOrEqualTo(
                                 Math.min(3, previous.logNodeIds().size()));
@@ -129,6 +156,16 @@ class MovePlannerTest {
             edit(editor -> changes.forEach(editor::putSource));
         }
         throw new AssertionError("the placement does not converge");
+    }
+
+    private List<SourceDefinition> planRound(Set<Integer> settledNodeIds) {
+        Set<Integer> warmNodeIds = new HashSet<>(settledNodeIds);
+        warmNodeIds.removeAll(coldNodeIds);
+        return new MovePlanner(catalog, new NodeStates(settledNodeIds, warmNodeIds, lostNodeIds), weights).planRound();
+    }
+
+    private <T> long countDistinct(Function<Placement, T> property) {
+        return catalog.sources().values().stream().map(SourceDefinition::placement).map(property).distinct().count();
     }
 
     private List<Double> listLoads(Role role) {

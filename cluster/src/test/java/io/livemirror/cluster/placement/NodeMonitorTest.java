@@ -1,0 +1,53 @@
+package io.livemirror.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class NodeMonitorTest {
+    private final Catalog catalog = createCatalog();
+    private final NodeMonitor monitor = new NodeMonitor();
+    private final LoadReport emptyReport = new LoadReport(catalog.version(), true, List.of());
+    private final LoadReport servingReport = new LoadReport(catalog.version(), true, List.of(new LoadReport.SourceLoad(1, 0, 0)));
+
+    @Test
+    void nodeIsWarmAfterServingWithoutInterruption() {
+        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, emptyReport)).warmNodeIds()).isEmpty();
+        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, servingReport)).warmNodeIds()).containsExactly(1);
+        addRounds(1, Map.of());
+        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT - 1, Map.of(1, servingReport)).warmNodeIds()).isEmpty();
+    }
+
+    @Test
+    void nodeIsSettledOnlyByReportsOfTheCurrentCatalog() {
+        LoadReport outdatedReport = new LoadReport(catalog.version() - 1, true, List.of());
+        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, outdatedReport)).settledNodeIds()).isEmpty();
+        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, emptyReport)).settledNodeIds()).containsExactly(1);
+    }
+
+    @Test
+    void silenceCountsOnlyWhileThisNodeIsTheBalancer() {
+        addRounds(1, Map.of());
+        monitor.clearRounds();
+        assertThat(addRounds(NodeMonitor.LOST_ROUND_COUNT - 1, Map.of()).lostNodeIds()).isEmpty();
+        assertThat(addRounds(1, Map.of()).lostNodeIds()).containsExactly(1);
+    }
+
+    private NodeStates addRounds(int roundCount, Map<Integer, LoadReport> reports) {
+        for (int round = 1; round < roundCount; round++) {
+            monitor.addRound(catalog, reports);
+        }
+        return monitor.addRound(catalog, reports);
+    }
+
+    private static Catalog createCatalog() {
+        CatalogEditor editor = new CatalogEditor(Catalog.createInitial("test"));
+        editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "", false));
+        return editor.build();
+    }
+}
