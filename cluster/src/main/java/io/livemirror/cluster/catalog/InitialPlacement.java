@@ -32,7 +32,8 @@ final class InitialPlacement {
         List<Integer> members = new ArrayList<>();
         for (Role role : Role.values()) {
             while (members.size() < loads.getTargetCount(role) && !candidates.isEmpty()) {
-                Set<Integer> partnerIds = members.isEmpty() ? Set.of() : findPartners(catalog, loads, role, members.getFirst());
+                Set<Integer> partnerIds =
+                        members.isEmpty() ? Set.of() : findPartners(catalog, loads, role, members.getFirst());
                 Integer member = Collections.min(
                         candidates,
                         Comparator.<Integer>comparingLong(nodeId -> loads.countZonePeers(nodeId, members))

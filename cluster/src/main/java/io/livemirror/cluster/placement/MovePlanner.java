@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -52,7 +51,8 @@ final class MovePlanner {
         boolean isSettled = true;
         for (SourceDefinition source : catalog.sources().values()) {
             if (source.placement().logNodeIds().stream()
-                    .allMatch(id -> nodes.settledNodeIds().contains(id) || nodes.lostNodeIds().contains(id))) {
+                    .allMatch(id -> nodes.settledNodeIds().contains(id)
+                            || nodes.lostNodeIds().contains(id))) {
                 repairPlacement(source).map(source::withPlacement).ifPresent(changes::add);
             } else {
                 isSettled = false;
@@ -109,7 +109,10 @@ final class MovePlanner {
         }
         int leaderId = remainingIds.contains(placement.preferredLeaderId())
                 ? placement.preferredLeaderId()
-                : Collections.min(remainingIds, Comparator.<Integer, Boolean>comparing(nodeId -> !isWarm(nodeId)).thenComparing(loads.compareSuitability(Role.LEADER, List.of())));
+                : Collections.min(
+                        remainingIds,
+                        Comparator.<Integer, Boolean>comparing(nodeId -> !isWarm(nodeId))
+                                .thenComparing(loads.compareSuitability(Role.LEADER, List.of())));
         if (leaderId != placement.preferredLeaderId()) {
             loads.addLoad(leaderId, Role.LEADER, sourceWeights.applyAsDouble(source.id()));
         }
@@ -182,7 +185,9 @@ final class MovePlanner {
         return new Placement(
                 placement.initialNodeIds(),
                 placement.logNodeIds(),
-                Stream.concat(Stream.of(leaderId), servingIds.stream()).distinct().toList(),
+                Stream.concat(Stream.of(leaderId), servingIds.stream())
+                        .distinct()
+                        .toList(),
                 leaderId);
     }
 

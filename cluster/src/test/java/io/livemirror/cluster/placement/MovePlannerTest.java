@@ -48,7 +48,8 @@ class MovePlannerTest {
     void newSourcesAreServedByFixedPairsOfNodes() {
         addNodes(1, 24, 1);
         addSources(192);
-        assertThat(countDistinct(placement -> Set.copyOf(placement.servingNodeIds()))).isEqualTo(12);
+        assertThat(countDistinct(placement -> Set.copyOf(placement.servingNodeIds())))
+                .isEqualTo(12);
         assertThat(countDistinct(Placement::logNodeIds)).isLessThanOrEqualTo(48);
         assertThat(listLoads(Role.LEADER)).containsOnly(8.0);
         assertThat(listLoads(Role.SERVING)).containsOnly(16.0);
@@ -106,8 +107,7 @@ class MovePlannerTest {
         List<SourceDefinition> firstRound = planRound(Set.of(1, 2, 3, 4));
         assertThat(firstRound).hasSize(2);
         edit(editor -> firstRound.forEach(editor::putSource));
-        assertThat(planRound(Set.of(1, 2, 3)))
-                .isEmpty();
+        assertThat(planRound(Set.of(1, 2, 3))).isEmpty();
     }
 
     @Test
@@ -165,7 +165,11 @@ class MovePlannerTest {
     }
 
     private <T> long countDistinct(Function<Placement, T> property) {
-        return catalog.sources().values().stream().map(SourceDefinition::placement).map(property).distinct().count();
+        return catalog.sources().values().stream()
+                .map(SourceDefinition::placement)
+                .map(property)
+                .distinct()
+                .count();
     }
 
     private List<Double> listLoads(Role role) {

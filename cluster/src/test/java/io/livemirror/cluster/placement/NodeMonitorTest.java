@@ -13,28 +13,40 @@ class NodeMonitorTest {
     private final Catalog catalog = createCatalog();
     private final NodeMonitor monitor = new NodeMonitor();
     private final LoadReport emptyReport = new LoadReport(catalog.version(), true, List.of());
-    private final LoadReport servingReport = new LoadReport(catalog.version(), true, List.of(new LoadReport.SourceLoad(1, 0, 0)));
+    private final LoadReport servingReport =
+            new LoadReport(catalog.version(), true, List.of(new LoadReport.SourceLoad(1, 0, 0)));
 
     @Test
     void nodeIsWarmAfterServingWithoutInterruption() {
-        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, emptyReport)).warmNodeIds()).isEmpty();
-        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, servingReport)).warmNodeIds()).containsExactly(1);
+        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, emptyReport))
+                        .warmNodeIds())
+                .isEmpty();
+        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, servingReport))
+                        .warmNodeIds())
+                .containsExactly(1);
         addRounds(1, Map.of());
-        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT - 1, Map.of(1, servingReport)).warmNodeIds()).isEmpty();
+        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT - 1, Map.of(1, servingReport))
+                        .warmNodeIds())
+                .isEmpty();
     }
 
     @Test
     void nodeIsSettledOnlyByReportsOfTheCurrentCatalog() {
         LoadReport outdatedReport = new LoadReport(catalog.version() - 1, true, List.of());
-        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, outdatedReport)).settledNodeIds()).isEmpty();
-        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, emptyReport)).settledNodeIds()).containsExactly(1);
+        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, outdatedReport))
+                        .settledNodeIds())
+                .isEmpty();
+        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, emptyReport))
+                        .settledNodeIds())
+                .containsExactly(1);
     }
 
     @Test
     void silenceCountsOnlyWhileThisNodeIsTheBalancer() {
         addRounds(1, Map.of());
         monitor.clearRounds();
-        assertThat(addRounds(NodeMonitor.LOST_ROUND_COUNT - 1, Map.of()).lostNodeIds()).isEmpty();
+        assertThat(addRounds(NodeMonitor.LOST_ROUND_COUNT - 1, Map.of()).lostNodeIds())
+                .isEmpty();
         assertThat(addRounds(1, Map.of()).lostNodeIds()).containsExactly(1);
     }
 
