@@ -26,7 +26,8 @@ record QueryNode(
         PinRegistry pins,
         FragmentCodec codec,
         RejoiningNodes rejoiningNodes,
-        NodeCover nodeCover) {
+        NodeCover nodeCover,
+        CacheRefresher cacheRefresher) {
     int getId() {
         return transport.getLocalNodeId();
     }
@@ -60,6 +61,7 @@ record QueryNode(
                 options.spillDirectory(),
                 context,
                 isAggregateCacheEnabled,
+                refresh -> cacheRefresher.scheduleRefresh(this, refresh),
                 isAnalyzed ? new PlanCounters() : null);
     }
 }

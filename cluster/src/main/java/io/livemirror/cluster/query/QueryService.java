@@ -56,7 +56,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new PinRegistry(transport.getLocalNodeId(), stores),
                 new FragmentCodec(),
                 new RejoiningNodes(Clock.SYSTEM),
-                new NodeCover(transport.getLocalNodeId()));
+                new NodeCover(transport.getLocalNodeId()),
+                new CacheRefresher(stores, timer));
         services = new GatewayQuery.Services(
                 node, new RemoteFragments(node), new SnapshotChooser(node, Clock.SYSTEM), new SnapshotRegistry(node));
         worker = new FragmentWorker(node);

@@ -2,8 +2,17 @@ package io.livemirror.cluster.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.execution.plan.PlanNode;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests which messages a query sends. */
 final class FragmentTrafficTest extends QueryTestBase {
@@ -60,6 +69,47 @@ final class FragmentTrafficTest extends QueryTestBase {
             waitUntil(() -> listMessages(MessageType.PIN).stream()
                     .anyMatch(message -> message.receiverId() == 3 && message.length() == ONE_SOURCE_PIN_BYTES));
         }
+    }
+
+    /** Source 2 is usually read on node 2. The new snapshot has reached only its replica on node 3. */
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 3"})
+    void onlyCachedAggregateWaitsForItsUsualReplica(boolean isCached, int expectedNodeId) {
+        isAggregateCacheEnabled = isCached;
+        cluster.insertRows(1000, 10, 0);
+        PlanNode plan = new PlanNode.Gather(
+                new PlanNode.Aggregate(SCAN, PlanNode.Aggregate.Step.PARTIAL, List.of(0), List.of()),
+                List.of("source_2"),
+                false);
+        assertThat(readIds(startQuery(plan))).hasSize(10);
+        cluster.advanceWatermark(1, 2000);
+        cluster.advanceWatermark(3, 2000);
+        cluster.getStore(3, 2).advanceWatermark(2000);
+        cluster.waitListener = () -> cluster.getStore(2, 2).advanceWatermark(2000);
+        cluster.network.sentMessages.clear();
+        assertThat(readIds(startQuery(plan))).hasSize(10);
+        assertThat(listMessages(MessageType.RESULT).getFirst().senderId()).isEqualTo(expectedNodeId);
+    }
+
+    @Test
+    void coverOfManyNodesServesEverySourceAndOmitsAThirdOfThem() {
+        Random random = new Random(1);
+        List<SourceDefinition> sources = IntStream.range(0, 200)
+                .mapToObj(id -> {
+                    List<Integer> nodeIds = List.of(1 + id % 100, 1 + (id + 1 + random.nextInt(99)) % 100);
+                    return new SourceDefinition(
+                            id,
+                            "source_" + id,
+                            false,
+                            false,
+                            new Placement(nodeIds, nodeIds, nodeIds, nodeIds.getFirst()),
+                            null);
+                })
+                .toList();
+        Set<Integer> nodeIds = new NodeCover(7).findNodeIds(sources);
+        assertThat(nodeIds).contains(7).hasSizeLessThan(67);
+        assertThat(sources)
+                .noneMatch(source -> Collections.disjoint(source.placement().servingNodeIds(), nodeIds));
     }
 
     private List<TestNetwork.Message> listMessages(MessageType type) {

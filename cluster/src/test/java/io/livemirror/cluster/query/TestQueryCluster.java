@@ -61,6 +61,7 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
     final TestNetwork network = new TestNetwork();
     final Map<Integer, QueryService> services = new TreeMap<>();
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    volatile Runnable waitListener = () -> {};
     volatile long sourceClockMicros;
     volatile long horizonMicros = SourceWatermark.NO_WATERMARK;
 
@@ -209,6 +210,7 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
 
     @Override
     public WatermarkView waitForAdvance(WatermarkView previousView, long timeoutNanos) throws InterruptedException {
+        waitListener.run();
         TimeUnit.NANOSECONDS.sleep(Math.min(timeoutNanos, 1_000_000));
         return getView();
     }

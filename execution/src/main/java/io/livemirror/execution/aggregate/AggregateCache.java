@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ final class AggregateCache {
             candidates.add(query);
         }
         query.timeRange = aggregate.timeRange();
+        query.lastRun = new Run(isRepeated ? nowNanos - query.lastUseNanos : 0, query.changedRowCount.sumThenReset());
         query.lastUseNanos = nowNanos;
         queriesByLastUse.addLast(query);
         return isRepeated && !query.isClosed() ? query : null;
@@ -96,10 +98,41 @@ final class AggregateCache {
         }
     }
 
+    /** One run of a query, and what happened since the previous one. */
+    static final class Run {
+        /** The time that a refresh has before the query's next run. */
+        private static final long REFRESH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+        /** Storage does not keep the deletions of a longer interval, so a refresh would be a scan. */
+        private static final long MAX_REFRESHED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+        /** Fewer changes cost under a millisecond. */
+        private static final int MIN_REFRESHED_ROW_COUNT = 20_000;
+
+        private final long intervalNanos;
+        private final long changedRowCount;
+
+        private Run(long intervalNanos, long changedRowCount) {
+            this.intervalNanos = intervalNanos;
+            this.changedRowCount = changedRowCount;
+        }
+
+        /** Returns whether a {@link CacheRefresh} would take most of the work out of a next run at the same interval. */
+        boolean needsRefresh() {
+            return changedRowCount >= MIN_REFRESHED_ROW_COUNT
+                    && intervalNanos >= 3 * REFRESH_LEAD_NANOS
+                    && intervalNanos <= MAX_REFRESHED_INTERVAL_NANOS;
+        }
+
+        long getRefreshDelayNanos() {
+            return intervalNanos - REFRESH_LEAD_NANOS;
+        }
+    }
+
     /** The partial aggregates of one query. */
     final class Query {
         private final Shape shape;
         private final Map<Integer, Map<Long, CachedPartial>> partialsBySource = new HashMap<>();
+        private final LongAdder changedRowCount = new LongAdder();
+        private volatile Run lastRun = new Run(0, 0);
         private @Nullable ColumnRange timeRange;
         private long lastUseNanos;
         private long byteCount;
@@ -107,6 +140,14 @@ final class AggregateCache {
 
         private Query(Shape shape) {
             this.shape = shape;
+        }
+
+        Run getLastRun() {
+            return lastRun;
+        }
+
+        void countChangedRows(int rowCount) {
+            changedRowCount.add(rowCount);
         }
 
         /** Returns one partial per row group of a source, and drops those of the row groups that it no longer has. */

@@ -39,13 +39,18 @@ public final class Aggregations {
         if (query == null || cached == null) {
             return null;
         }
+        if (cached.getLastRun().needsRefresh()) {
+            context.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
+        }
         BlockingOperator merger = new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()),
                 true,
                 node.step() == Step.PARTIAL,
                 null,
                 context);
-        context.runPipeline(new CachedScan(query, cached, sources, context), merger::createSink);
+        CachedScan scan = new CachedScan(query, cached, sources, context);
+        context.expectRows(scan.countRows());
+        context.runPipeline(scan, merger::createSink);
         return merger.finishInput();
     }
 }

@@ -18,6 +18,8 @@ import io.livemirror.storage.RowGroupView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Outputs the partial states of each row group, from the aggregate cache where it can. A morsel is one row group. */
 final class CachedScan implements MorselSource {
@@ -52,7 +54,6 @@ final class CachedScan implements MorselSource {
                 shape.inputTypes(), shape.groupColumns(), calls, EvaluationContext.ofTimeZone(shape.timeZone()));
         rowCountColumn = countStateColumns(calls.subList(0, calls.indexOf(ROW_COUNT_CALL)));
         stateColumnCount = countStateColumns(shape.calls());
-        long totalRowCount = 0;
         for (PinnedSource source : sources) {
             List<RowGroupView> views =
                     source.pin().getRowGroups(shape.scan().table().id());
@@ -60,10 +61,8 @@ final class CachedScan implements MorselSource {
                     query.listPartials(source.id(), views, source.pin().getTimestamp());
             for (int index = 0; index < views.size(); index++) {
                 morsels.add(new Morsel(source, views.get(index), partials.get(index)));
-                totalRowCount += views.get(index).getRowCount();
             }
         }
-        context.expectRows(totalRowCount);
     }
 
     private int countStateColumns(List<AggregateCall> calls) {
@@ -74,6 +73,10 @@ final class CachedScan implements MorselSource {
         return count;
     }
 
+    long countRows() {
+        return morsels.stream().mapToLong(morsel -> morsel.view.getRowCount()).sum();
+    }
+
     @Override
     public int getMorselCount() {
         return morsels.size();
@@ -81,26 +84,43 @@ final class CachedScan implements MorselSource {
 
     @Override
     public Reader createReader() {
-        PartialUpdater updater = new PartialUpdater(aggregate, layout, context);
-        return (morselIndex, sink) -> {
-            Morsel morsel = morsels.get(morselIndex);
-            try (RowGroupReader reader = morsel.view.openReader()) {
-                EncodedColumn[] columns = ScanColumns.openColumns(
-                        aggregate.shape().scan(), morsel.source, reader, morsel.view.getRowCount());
-                RowGroup rowGroup =
-                        new RowGroup(morsel.view, columns, morsel.source.pin().getTimestamp());
-                if (updater.canPrune(rowGroup)) {
-                    context.addCounter("Row groups pruned", 1);
-                } else {
-                    readRowGroup(rowGroup, morsel.partial, updater, sink);
-                }
-            }
-        };
+        PartialUpdater updater = createUpdater();
+        return (morselIndex, sink) -> readMorsel(morsels.get(morselIndex), updater, sink);
     }
 
-    private void readRowGroup(RowGroup rowGroup, CachedPartial partial, PartialUpdater updater, BatchSink sink) {
+    /** Updates the partials on the calling thread without any output, until {@code mustStop} is true. */
+    void updatePartials(BooleanSupplier mustStop) {
+        PartialUpdater updater = createUpdater();
+        for (int index = 0; index < morsels.size() && !mustStop.getAsBoolean(); index++) {
+            readMorsel(morsels.get(index), updater, null);
+            context.yieldToScheduler();
+        }
+    }
+
+    private PartialUpdater createUpdater() {
+        return new PartialUpdater(aggregate, layout, query::countChangedRows, context);
+    }
+
+    private void readMorsel(Morsel morsel, PartialUpdater updater, @Nullable BatchSink sink) {
+        try (RowGroupReader reader = morsel.view.openReader()) {
+            EncodedColumn[] columns =
+                    ScanColumns.openColumns(aggregate.shape().scan(), morsel.source, reader, morsel.view.getRowCount());
+            RowGroup rowGroup =
+                    new RowGroup(morsel.view, columns, morsel.source.pin().getTimestamp());
+            if (updater.canPrune(rowGroup)) {
+                context.addCounter("Row groups pruned", 1);
+            } else {
+                readRowGroup(rowGroup, morsel.partial, updater, sink);
+            }
+        }
+    }
+
+    private void readRowGroup(
+            RowGroup rowGroup, CachedPartial partial, PartialUpdater updater, @Nullable BatchSink sink) {
         if (!partial.tryLock()) {
-            writeStates(updater.computeContent(rowGroup).aggregator(), sink);
+            if (sink != null) {
+                writeStates(updater.computeContent(rowGroup).aggregator(), sink);
+            }
             return;
         }
         List<Batch> states = new ArrayList<>(1);
@@ -119,6 +139,9 @@ final class CachedScan implements MorselSource {
             }
 
             partial.content = query.resizePartial(partial, content.getRetainedBytes()) ? content : null;
+            if (sink == null) {
+                return;
+            }
             writeStates(aggregator, states::add);
         } finally {
             partial.unlock();

@@ -15,6 +15,7 @@ import io.livemirror.storage.RowGroupView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's computation of a row group's partial aggregate: by a scan, or by correcting an earlier one. */
@@ -28,6 +29,7 @@ final class PartialUpdater {
 
     private final ScanAggregate aggregate;
     private final AggregateLayout layout;
+    private final IntConsumer changeCounter;
     private final RowGroupScanner scanner;
     private final List<ColumnRange> ranges;
     private final List<Projection> projections = new ArrayList<>();
@@ -35,7 +37,10 @@ final class PartialUpdater {
     /** A row group at the query's snapshot. */
     record RowGroup(RowGroupView view, EncodedColumn[] columns, long timestamp) {}
 
-    PartialUpdater(ScanAggregate aggregate, AggregateLayout layout, OperatorContext context) {
+    /** {@code changeCounter} receives the number of deleted and new rows of each correction. */
+    PartialUpdater(
+            ScanAggregate aggregate, AggregateLayout layout, IntConsumer changeCounter, OperatorContext context) {
+        this.changeCounter = changeCounter;
         this.aggregate = aggregate;
         this.layout = layout;
         scanner =
@@ -66,16 +71,19 @@ final class PartialUpdater {
         if (changedRows == null || rowCount < previous.rowCount() || changedRows.length > rowCount / REMOVED_ROW_COST) {
             return null;
         }
+        changeCounter.accept(changedRows.length + rowCount - previous.rowCount());
         Aggregator aggregator = previous.aggregator();
         try {
             Remover remover = new Remover(aggregator);
             // At an earlier snapshot, the deleted rows are visible again.
-            scanner.scanUnorderedRows(
-                    rowGroup.columns,
-                    aggregate.listRanges(previous.timeRange()),
-                    changedRows,
-                    previous.rowCount(),
-                    isEarlier ? createAdder(aggregator) : remover);
+            if (changedRows.length > 0) {
+                scanner.scanListedRows(
+                        rowGroup.columns,
+                        aggregate.listRanges(previous.timeRange()),
+                        changedRows,
+                        previous.rowCount(),
+                        isEarlier ? createAdder(aggregator) : remover);
+            }
             ColumnRange timeRange = aggregate.timeRange();
             if (remover.isExact && timeRange != null && previous.timeRange() != null) {
                 for (ColumnRange entering : timeRange.subtract(previous.timeRange())) {
@@ -116,7 +124,7 @@ final class PartialUpdater {
         RangeIndex index = findBoundIndex(rowGroup, part, previous);
         if (index != null) {
             int[] rowIndexes = index.findVisibleRows(part, rowGroup.view);
-            scanner.scanListedRows(rowGroup.columns, partRanges, rowIndexes, rowIndexes.length, sink);
+            scanner.scanListedRows(rowGroup.columns, partRanges, rowIndexes, index.rowCount(), sink);
         }
         int fromRow = index == null ? 0 : index.rowCount();
         if (fromRow < previous.rowCount()) {

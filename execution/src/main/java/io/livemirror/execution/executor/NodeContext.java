@@ -1,5 +1,6 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.execution.aggregate.CacheRefresh;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
@@ -48,6 +49,11 @@ public final class NodeContext implements OperatorContext, AutoCloseable {
         if (rowCount >= MIN_PARALLEL_ROW_COUNT) {
             runtime.task().enableHelpers();
         }
+    }
+
+    @Override
+    public void scheduleCacheRefresh(CacheRefresh refresh) {
+        runtime.cacheRefresher().accept(refresh);
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.execution.aggregate.CacheRefresh;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ public record QueryRuntime(
         Path spillDirectory,
         EvaluationContext evaluationContext,
         boolean isAggregateCacheEnabled,
+        Consumer<CacheRefresh> cacheRefresher,
         @Nullable PlanCounters counters) {
     /** Returns the runtime of a fragment of this query that runs on the same node. */
     public QueryRuntime createFragmentRuntime() {
@@ -27,6 +30,7 @@ public record QueryRuntime(
                 spillDirectory,
                 EvaluationContext.ofTimeZone(evaluationContext.getTimeZone()),
                 isAggregateCacheEnabled,
+                cacheRefresher,
                 counters == null ? null : new PlanCounters());
     }
 }

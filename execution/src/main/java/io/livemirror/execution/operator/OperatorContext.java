@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.execution.aggregate.CacheRefresh;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
@@ -18,6 +19,9 @@ public interface OperatorContext {
 
     /** Announces the rows of the row groups that are about to be read, so that a large scan is parallel from its start. */
     default void expectRows(long rowCount) {}
+
+    /** Asks the node to run {@code refresh} after its delay, which it may decline. */
+    default void scheduleCacheRefresh(CacheRefresh refresh) {}
 
     /**
      * Reads every morsel, in ascending order of their start, and returns when all are consumed. The calling thread

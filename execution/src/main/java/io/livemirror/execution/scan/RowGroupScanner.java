@@ -29,8 +29,6 @@ import java.util.List;
 public final class RowGroupScanner {
     /** The blocks whose visibility is copied at once, and between which the scan yields to the scheduler. */
     private static final int CHUNK_BLOCK_COUNT = 64;
-    /** From this density, filtering whole blocks with vector instructions is cheaper than sorting and loading single rows. */
-    private static final int MIN_DENSE_ROWS_PER_BLOCK = 16;
 
     private final OperatorContext context;
     private final List<DataType> columnTypes;
@@ -45,11 +43,6 @@ public final class RowGroupScanner {
     private int[] positions = {};
     private int bufferedRowCount;
     private long scannedRowCount;
-
-    /** The rows to scan, in the form of {@link RowGroupView#copyVisibility}. */
-    private interface RowBitmap {
-        void copyWords(int firstWordIndex, int wordCount, long[] target);
-    }
 
     /** Creates a scanner of all but the ranges of {@code filter}, which are arguments of each scan. */
     public RowGroupScanner(
@@ -97,50 +90,6 @@ public final class RowGroupScanner {
             int fromRow,
             int toRow,
             BatchSink sink) {
-        scanSelectedRows(view::copyVisibility, columns, ranges, fromRow, toRow, sink);
-    }
-
-    /**
-     * Outputs those of {@code rowIndexes} below {@code toRow} that pass the filters, visible or not. The indexes are
-     * distinct and in any order, and the array is modified.
-     */
-    public void scanUnorderedRows(
-            EncodedColumn[] columns, List<ColumnRange> ranges, int[] rowIndexes, int toRow, BatchSink sink) {
-        if (rowIndexes.length >= MIN_DENSE_ROWS_PER_BLOCK * EncodedColumn.countBlocks(toRow)) {
-            scanSelectedRows(
-                    (firstWordIndex, wordCount, target) -> markRows(rowIndexes, firstWordIndex, wordCount, target),
-                    columns,
-                    ranges,
-                    0,
-                    toRow,
-                    sink);
-            return;
-        }
-        Arrays.sort(rowIndexes);
-        int count = rowIndexes.length;
-        while (count > 0 && rowIndexes[count - 1] >= toRow) {
-            count--;
-        }
-        scanListedRows(columns, ranges, rowIndexes, count, sink);
-    }
-
-    private static void markRows(int[] rowIndexes, int firstWordIndex, int wordCount, long[] target) {
-        Arrays.fill(target, 0, wordCount, 0);
-        for (int rowIndex : rowIndexes) {
-            int wordIndex = rowIndex / Long.SIZE - firstWordIndex;
-            if (wordIndex >= 0 && wordIndex < wordCount) {
-                target[wordIndex] |= 1L << rowIndex;
-            }
-        }
-    }
-
-    private void scanSelectedRows(
-            RowBitmap bitmap,
-            EncodedColumn[] columns,
-            List<ColumnRange> ranges,
-            int fromRow,
-            int toRow,
-            BatchSink sink) {
         // A scan that failed may have left rows.
         discardRows();
         int endBlockIndex = EncodedColumn.countBlocks(toRow);
@@ -154,7 +103,7 @@ public final class RowGroupScanner {
                 chunkStart = blockIndex;
                 chunkEnd = Math.min(endBlockIndex, chunkStart + CHUNK_BLOCK_COUNT);
                 context.yieldToScheduler();
-                copyVisibility(bitmap, chunkStart << BLOCK_SHIFT, Math.min(toRow, chunkEnd << BLOCK_SHIFT));
+                copyVisibility(view, chunkStart << BLOCK_SHIFT, Math.min(toRow, chunkEnd << BLOCK_SHIFT));
             }
             int firstRow = blockIndex << BLOCK_SHIFT;
             int wordOffset = (blockIndex - chunkStart) * BlockSelection.WORD_COUNT;
@@ -172,11 +121,13 @@ public final class RowGroupScanner {
     }
 
     /**
-     * Outputs those of the first {@code count} ascending {@code rowIndexes} that pass the filters, visible or not. It
-     * reads a column at a time across blocks, so that the cache misses of scattered rows overlap.
+     * Outputs those of {@code unorderedRows} below {@code toRow} that pass the filters, visible or not. It reads a column
+     * at a time across blocks, so that the cache misses of scattered rows overlap.
      */
     public void scanListedRows(
-            EncodedColumn[] columns, List<ColumnRange> ranges, int[] rowIndexes, int count, BatchSink sink) {
+            EncodedColumn[] columns, List<ColumnRange> ranges, int[] unorderedRows, int toRow, BatchSink sink) {
+        int[] rowIndexes = groupByBlock(unorderedRows, toRow);
+        int count = rowIndexes.length;
         discardRows();
         scannedRowCount += count;
         for (int from = 0; from < count; from += BLOCK_ROW_COUNT) {
@@ -211,12 +162,32 @@ public final class RowGroupScanner {
         scannedRowCount = 0;
     }
 
-    private void copyVisibility(RowBitmap bitmap, int fromRow, int toRow) {
+    /** Returns the indexes below {@code toRow} in block order, by a counting sort. The order within a block is free. */
+    private static int[] groupByBlock(int[] rowIndexes, int toRow) {
+        int[] starts = new int[EncodedColumn.countBlocks(toRow) + 1];
+        for (int rowIndex : rowIndexes) {
+            if (rowIndex < toRow) {
+                starts[(rowIndex >>> BLOCK_SHIFT) + 1]++;
+            }
+        }
+        for (int blockIndex = 1; blockIndex < starts.length; blockIndex++) {
+            starts[blockIndex] += starts[blockIndex - 1];
+        }
+        int[] grouped = new int[starts[starts.length - 1]];
+        for (int rowIndex : rowIndexes) {
+            if (rowIndex < toRow) {
+                grouped[starts[rowIndex >>> BLOCK_SHIFT]++] = rowIndex;
+            }
+        }
+        return grouped;
+    }
+
+    private void copyVisibility(RowGroupView view, int fromRow, int toRow) {
         int wordCount = Math.ceilDiv(toRow - fromRow, Long.SIZE);
         if (visibility.length < wordCount) {
             visibility = new long[Math.min(2 * wordCount, CHUNK_BLOCK_COUNT * BlockSelection.WORD_COUNT)];
         }
-        bitmap.copyWords(fromRow / Long.SIZE, wordCount, visibility);
+        view.copyVisibility(fromRow / Long.SIZE, wordCount, visibility);
     }
 
     private boolean canSkipBlock(EncodedColumn[] columns, List<ColumnRange> ranges, int blockIndex) {

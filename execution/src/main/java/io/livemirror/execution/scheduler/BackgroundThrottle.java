@@ -12,7 +12,7 @@ final class BackgroundThrottle {
     /** The run queue wait, relative to CPU time, above which the machine counts as saturated. */
     private static final double MAX_WAIT_RATIO = 0.25;
     /** This fraction of the slots is never removed, so that scans progress on a saturated machine. */
-    private static final int MIN_SLOT_DIVISOR = 8;
+    private static final int MIN_SLOT_DIVISOR = 4;
 
     private final SlotPool pool;
     private final int maxSlotCount;

@@ -63,7 +63,7 @@ final class ParallelLoop {
     private synchronized boolean reserveHelper() {
         int helperLimit = Math.min(scheduler.getSlotCount(), itemCount) - 1;
         boolean needsHelper = !isClosed && requestedHelperCount < helperLimit && nextItemIndex.get() < itemCount;
-        hasPostponedHelpers = needsHelper && !task.mayAddHelpers();
+        hasPostponedHelpers = needsHelper && !task.mayAddHelper(requestedHelperCount);
         if (!needsHelper || hasPostponedHelpers) {
             return false;
         }

@@ -19,8 +19,12 @@ public final class QueryTask {
     /** A task stays on one thread for this much CPU time, because waking helpers costs more than a tiny query does. */
     private static final long PARALLEL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final int MAX_SUSPENDED_THREADS = 64;
+    private static final long MAX_FRESH_FOREGROUND_MILLIS = 200;
+    /** Foreground helpers compete with replay, so one query occupies at most this fraction of the slots. */
+    private static final int FOREGROUND_SLOT_DIVISOR = 3;
+
     private static final long[] LEVEL_END_MILLIS = {5, 50, 1_000, 10_000};
     // The steps exceed a round of all waiting scans, or the order would degenerate to that of arrival under load.
     private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 1_500, 2_000};
@@ -65,6 +69,11 @@ public final class QueryTask {
         scheduler.foreground.submitBody(this, body);
     }
 
+    /** Like {@link #start}, for work that no client waits for. */
+    public void startInBackground(Runnable body) {
+        scheduler.background.submitBody(this, body);
+    }
+
     /** Makes the task's threads throw {@code cause} when they next yield or wait. The first cause stays. */
     public void cancel(LivemirrorException cause) {
         synchronized (waitingThreads) {
@@ -105,8 +114,7 @@ public final class QueryTask {
         QueryThread thread = QueryThread.getCurrent();
         long nowNanos = System.nanoTime();
         if (nowNanos - thread.accountedNanos >= ACCOUNTING_INTERVAL_NANOS) {
-            long totalNanos = runNanos.addAndGet(thread.takeCpuNanos());
-            thread.accountedNanos = nowNanos;
+            long totalNanos = runNanos.addAndGet(thread.takeCpuNanos(nowNanos));
             if (totalNanos >= PARALLEL_THRESHOLD_NANOS) {
                 enableHelpers();
             }
@@ -195,7 +203,8 @@ public final class QueryTask {
 
     /** Returns whether the task has used so little CPU time that it may compete with replay. */
     boolean isShort() {
-        return runNanos.get() < TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[hasFreshnessLimit ? 1 : 0]);
+        return runNanos.get()
+                < TimeUnit.MILLISECONDS.toNanos(hasFreshnessLimit ? MAX_FRESH_FOREGROUND_MILLIS : LEVEL_END_MILLIS[0]);
     }
 
     /** Without a freshness limit, a task that needs helpers is about to become long. */
@@ -204,9 +213,12 @@ public final class QueryTask {
     }
 
     /** A helper adds no throughput while many scans wait for slots, and has its own stack, buffers and hash table. */
-    boolean mayAddHelpers() {
-        return (hasFreshnessLimit || scheduler.background.getWaitingCount() < 2 * scheduler.getSlotCount())
-                && (!hasOutput || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
+    boolean mayAddHelper(int helperCount) {
+        SlotPool pool = getHelperPool();
+        boolean hasCapacity = pool == scheduler.foreground
+                ? helperCount + 1 < Math.ceilDiv(scheduler.getSlotCount(), FOREGROUND_SLOT_DIVISOR)
+                : hasFreshnessLimit || pool.getWaitingCount() < 2 * pool.getSlotCount();
+        return hasCapacity && (!hasOutput || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
     }
 
     void waitIgnoringCancellation(BooleanSupplier condition) {

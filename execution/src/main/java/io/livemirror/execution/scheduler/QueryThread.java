@@ -20,7 +20,7 @@ final class QueryThread extends Thread implements BatchMemory {
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
     private static final long STACK_BYTES = 8 << 20;
     /** The CPU time between reports to the throttle, each of which reads a file. */
-    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** The pool whose slot this thread holds or waits for. */
     SlotPool pool;
@@ -109,8 +109,13 @@ final class QueryThread extends Thread implements BatchMemory {
         accountedNanos = sliceStartNanos;
     }
 
-    /** Returns the CPU time since the last call. Elapsed time would make a preempted tiny query look like a long one. */
-    long takeCpuNanos() {
+    /**
+     * Returns the CPU time since the last call. Elapsed time would make a preempted tiny query look like a long one, but
+     * it bounds the share of earlier requests, which were too short to read the CPU clock.
+     */
+    long takeCpuNanos(long nowNanos) {
+        long elapsedNanos = nowNanos - accountedNanos;
+        accountedNanos = nowNanos;
         long previousNanos = accountedCpuNanos;
         accountedCpuNanos = THREADS.getCurrentThreadCpuTime();
         if (isInBackground() && accountedCpuNanos - reportedCpuNanos >= REPORT_INTERVAL_NANOS) {
@@ -119,7 +124,7 @@ final class QueryThread extends Thread implements BatchMemory {
             reportedCpuNanos = accountedCpuNanos;
             reportedWaitNanos = waitNanos;
         }
-        return accountedCpuNanos - previousNanos;
+        return Math.min(elapsedNanos, accountedCpuNanos - previousNanos);
     }
 
     void grantSlot(SlotRequest request) {
@@ -145,7 +150,6 @@ final class QueryThread extends Thread implements BatchMemory {
             moveToBackground();
         }
         startTimeSlice();
-        takeCpuNanos();
         currentTask = request.task;
         try {
             Objects.requireNonNull(request.body).run();

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,50 @@ class AggregateCacheTest {
 
         Aggregations.tryRunOverScan(node, List.of(table.pinSource(1, table.commitChanges(30, 20))), context);
         assertThat(context.getCounter("Rows scanned")).isBetween(10_030L, 10_050L);
+    }
+
+    @Test
+    void periodicQueryIsRefreshedBeforeItsNextRun() {
+        AtomicLong nowNanos = new AtomicLong();
+        AggregateCache cache = new AggregateCache(1 << 28, new Clock() {
+            @Override
+            public long getWallMicros() {
+                return 0;
+            }
+
+            @Override
+            public long getMonotonicNanos() {
+                return nowNanos.get();
+            }
+        });
+        ModelTable table = new ModelTable(6);
+        Aggregate node = createAggregate(null, List.of(2), CALLS.subList(0, 3));
+        ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        cache.findQuery(aggregate);
+        AggregateCache.Query query = null;
+        List<PinnedSource> sources = List.of();
+        for (int insertCount : new int[] {100, 25_000, 0}) {
+            nowNanos.addAndGet(1_000_000_000);
+            query = cache.findQuery(aggregate);
+            assertThat(query.getLastRun().needsRefresh()).isEqualTo(insertCount == 0);
+            sources = List.of(table.pinSource(1, table.commitChanges(insertCount, 0)));
+            context.runPipeline(new CachedScan(aggregate, query, sources, context), () -> _ -> {});
+        }
+        CacheRefresh refresh = new CacheRefresh(aggregate, query, sources);
+        assertThat(refresh.getDelayNanos()).isEqualTo(850_000_000);
+        refresh.refreshSource(table.pinSource(1, table.commitChanges(2000, 500)), context);
+
+        ThreadedContext lastContext = new ThreadedContext(1 << 30, directory);
+        sources = List.of(table.pinSource(1, table.commitChanges(30, 20)));
+        BlockingOperator merger =
+                new HashAggregation(AggregateLayout.of(node, EvaluationContext.UTC), true, false, null, lastContext);
+        assertThat(refresh.isObsolete()).isFalse();
+        lastContext.runPipeline(
+                new CachedScan(aggregate, cache.findQuery(aggregate), sources, lastContext), merger::createSink);
+        assertThat(refresh.isObsolete()).isTrue();
+        assertThat(lastContext.getCounter("Rows scanned")).isBetween(30L, 50L);
+        assertThat(formatRows(merger.finishInput(), node)).isEqualTo(scanRows(node, sources));
     }
 
     @Test

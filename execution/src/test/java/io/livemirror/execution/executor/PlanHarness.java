@@ -106,7 +106,8 @@ final class PlanHarness implements AutoCloseable, GatewayServices {
         QueryTask task = scheduler.createTask(false);
         MemoryPool memory = new MemoryPool(memoryLimitBytes);
         counters = new PlanCounters();
-        QueryRuntime runtime = new QueryRuntime(task, memory, spillDirectory, EvaluationContext.UTC, false, counters);
+        QueryRuntime runtime =
+                new QueryRuntime(task, memory, spillDirectory, EvaluationContext.UTC, false, _ -> {}, counters);
         Throwable failure = CompletableFuture.runAsync(
                         () -> PlanExecutor.executePlan(plan, runtime, this, () -> sink), task::start)
                 .handle((_, error) -> error)

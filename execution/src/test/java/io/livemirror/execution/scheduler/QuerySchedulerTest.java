@@ -139,7 +139,7 @@ final class QuerySchedulerTest {
             throttle.adjustSlotCount();
             slotCounts.add(pool.getSlotCount());
         }
-        assertThat(slotCounts).containsExactly(12, 9, 6, 4, 3, 2, 2, 3, 4);
+        assertThat(slotCounts).containsExactly(12, 9, 6, 4, 4, 4, 4, 5, 6);
     }
 
     @Test

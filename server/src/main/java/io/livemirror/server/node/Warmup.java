@@ -10,6 +10,7 @@ import io.livemirror.pgwire.session.SqlService;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,9 +26,15 @@ final class Warmup {
     private static final Map<String, String> SETTINGS =
             Map.of("application_name", "warm-up", "statement_timeout", "5s");
 
+    /** Bounds the delay of readiness on a machine whose compiler is busy. */
+    private static final int KERNEL_TIMEOUT_SECONDS = 10;
+
     private final Catalog catalog;
     private final SqlService sql;
     private final CompletableFuture<Boolean> firstQuery = new CompletableFuture<>();
+
+    private final CompletableFuture<Boolean> kernels =
+            new CompletableFuture<Boolean>().completeOnTimeout(false, KERNEL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
 
     private Warmup(Catalog catalog, SqlService sql) {
         this.catalog = catalog;
@@ -36,15 +43,16 @@ final class Warmup {
 
     static Warmup start(Catalog catalog, SqlService sql) {
         Warmup warmup = new Warmup(catalog, sql);
-        Thread.ofPlatform().daemon().name("warmup").start(() -> {
-            warmup.firstQuery.complete(warmup.runQuery(QUERY));
+        Thread.ofPlatform().daemon().name("warmup").start(() -> warmup.firstQuery.complete(warmup.runQuery(QUERY)));
+        Thread.ofPlatform().daemon().name("warmup-kernels").start(() -> {
             KernelWarmup.compileKernels();
+            warmup.kernels.complete(true);
         });
         return warmup;
     }
 
     /**
-     * Runs one distributed query, which also connects to the other nodes. Returns at once in a cluster without data,
+     * Runs one distributed query, which also connects to the other nodes, and waits for the scan kernels. Returns at once in a cluster without data,
      * where no client is waiting for a fast answer.
      */
     void finish() {
@@ -57,6 +65,7 @@ final class Warmup {
                 .formatted(
                         PostgresNames.quoteIdentifier(table.schemaName()),
                         PostgresNames.quoteIdentifier(table.name())));
+        kernels.join();
     }
 
     private boolean runQuery(String query) {

@@ -1,0 +1,66 @@
+package io.livemirror.cluster.query;
+
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.execution.aggregate.CacheRefresh;
+import io.livemirror.execution.executor.NodeContext;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.SourceStore;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs each {@link CacheRefresh} when it is due, at low priority and at the replicas' applied watermarks. */
+record CacheRefresher(ServingStores stores, ScheduledExecutorService timer) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CacheRefresher.class);
+    /** A refresh is not analyzed, so no plan node receives its counters. */
+    private static final PlanNode NO_PLAN = new PlanNode.Values(List.of(), List.of());
+
+    void scheduleRefresh(QueryNode node, CacheRefresh refresh) {
+        try {
+            var _ = timer.schedule(() -> startRefresh(node, refresh), refresh.getDelayNanos(), TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException _) {
+            LOGGER.debug("Dropped a refresh of the aggregate cache: the node is shutting down");
+        }
+    }
+
+    private void startRefresh(QueryNode node, CacheRefresh refresh) {
+        if (refresh.isObsolete()) {
+            return;
+        }
+        QueryTask task = node.scheduler().createTask(true);
+        task.startInBackground(() -> {
+            QueryRuntime runtime =
+                    node.createRuntime(task, 0, EvaluationContext.ofTimeZone(refresh.getTimeZone()), true, false);
+            try (NodeContext context = new NodeContext(runtime, NO_PLAN)) {
+                refresh.getSourceNamesById().forEach((id, name) -> refreshSource(refresh, id, name, context));
+            } catch (LivemirrorException e) {
+                // The query's next run reports the error if it persists.
+                LOGGER.debug("A refresh of the aggregate cache failed: {}", e.getMessage());
+            }
+        });
+    }
+
+    private void refreshSource(CacheRefresh refresh, int sourceId, String sourceName, NodeContext context) {
+        SourceStore store = refresh.isObsolete() ? null : stores.findStore(sourceId);
+        // A finished source has no changes, and its watermark is not a timestamp.
+        long watermark = store == null ? SourceWatermark.FINISHED_WATERMARK : store.getWatermark();
+        if (store == null || watermark == SourceWatermark.FINISHED_WATERMARK) {
+            return;
+        }
+        try (SnapshotPin pin = store.pinSnapshot(watermark)) {
+            if (pin != null) {
+                refresh.refreshSource(new PinnedSource(sourceId, sourceName, pin), context);
+            }
+        }
+    }
+}
