@@ -13,10 +13,15 @@ public final class FileValues {
 
     private FileValues() {}
 
-    /** Like {@link ChangeRow#setText}, but refuses a date that SQL would read month first, as its writer may not have. */
+    /**
+     * Like {@link ChangeRow#setText}, but refuses a date that SQL would read month first, as its writer may not have. It
+     * also accepts the integer {@code 7.0}, which pandas writes in a column that has nulls.
+     */
     public static void setText(ChangeRow row, int columnIndex, String text) {
-        requireUnambiguousDate(row.getSchema().columns().get(columnIndex).type(), text);
-        row.setText(columnIndex, text);
+        DataType type = row.getSchema().columns().get(columnIndex).type();
+        requireUnambiguousDate(type, text);
+        boolean hasZeroFraction = type.kind().isInteger() && text.endsWith(".0");
+        row.setText(columnIndex, hasZeroFraction ? text.substring(0, text.length() - ".0".length()) : text);
     }
 
     private static void requireUnambiguousDate(DataType type, String text) {

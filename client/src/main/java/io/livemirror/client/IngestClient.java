@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A client of a cluster's ingest ports, shared by any number of sources. Thread-safe. */
 public final class IngestClient implements AutoCloseable {
     private static final int REQUEST_TIMEOUT_MILLIS = 3000;
+    private static final int FIRST_CONTACT_ATTEMPT_COUNT = 3;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final ClientOptions options;
@@ -76,11 +77,14 @@ public final class IngestClient implements AutoCloseable {
         EventLoops.stop(eventLoops);
     }
 
-    /** Asks each node in turn. Once the cluster has been reached, it also retries through an outage. */
+    /**
+     * Asks each node in turn. Once the cluster has been reached, it retries through an outage. Before that it retries only
+     * briefly, which covers a JVM that is still loading classes and yet reports a wrong address soon.
+     */
     private Description fetchDescription(@Nullable String sourceName) {
         long deadlineNanos = System.nanoTime() + options.outageTimeout().toNanos();
         Set<String> causes = new LinkedHashSet<>();
-        while (true) {
+        for (int attemptCount = 1; ; attemptCount++) {
             for (String server : connector.getServers()) {
                 IngestMessage response = sendRequest(server, sourceName, causes);
                 if (response instanceof Description description) {
@@ -92,7 +96,7 @@ public final class IngestClient implements AutoCloseable {
                     throw failure.toException();
                 }
             }
-            if (!hasReachedCluster
+            if ((!hasReachedCluster && attemptCount == FIRST_CONTACT_ATTEMPT_COUNT)
                     || System.nanoTime() - deadlineNanos > 0
                     || Thread.currentThread().isInterrupted()) {
                 throw new LivemirrorException(

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,8 @@ class SourceSenderTest {
     private final EventLoopGroup eventLoop = EventLoops.create("test-server", 1);
     private final List<ConnectionAttempt> attempts = new CopyOnWriteArrayList<>();
 
+    private final AtomicBoolean dropsNextConnection = new AtomicBoolean();
+
     @AfterEach
     void stopServer() {
         EventLoops.stop(eventLoop);
@@ -39,6 +42,12 @@ class SourceSenderTest {
     void retryOfAnUnansweredRequestIsALaterAttemptOfTheSameSender() {
         assertThat(sendHeartbeat(false)).isTrue();
         assertThat(attempts.getFirst().precedes(attempts.getLast())).isTrue();
+    }
+
+    @Test
+    void firstContactIsRetried() {
+        dropsNextConnection.set(true);
+        assertThat(sendHeartbeat(false)).isTrue();
     }
 
     @Test
@@ -82,7 +91,9 @@ class SourceSenderTest {
                                 ? new IngestMessage.Failure(SqlState.OBJECT_IN_USE.getCode(), "taken over")
                                 : new IngestMessage.Progress(0, 1, 1));
             } else if (!request.opensStream()) {
-                var _ = context.writeAndFlush(new IngestMessage.Description(List.of(), List.of(), Map.of()));
+                var _ = !dropsNextConnection.getAndSet(false)
+                        ? context.writeAndFlush(new IngestMessage.Description(List.of(), List.of(), Map.of()))
+                        : context.close();
             } else {
                 attempts.add(request.attempt());
                 if (attempts.size() > 1) {

@@ -64,6 +64,16 @@ class FileLoadTest {
     }
 
     @Test
+    void headerDeterminesTheSeparatorAndThePadding() throws Exception {
+        load(
+                        writeFile("semicolon.csv", "id;note\n1; a,b\n"),
+                        writeFile("tab.csv", "id\tnote\n2.0\tc;d\n"),
+                        writeFile("padded.csv", "id, note\n3, \"e, f\"\n4, g\n5, \n"))
+                .requireSuccess();
+        waitForRows("SELECT id, note FROM item ORDER BY id", "1| a,b", "2|c;d", "3|e, f", "4|g", "5|null");
+    }
+
+    @Test
     void invalidFileNamesItsCauseAndIsNeverShownInPart() throws Exception {
         assertThat(load(writeFile("header.csv", "id,colour\n")).requireFailure())
                 .contains("header.csv", "no column \"colour\"");
@@ -74,8 +84,7 @@ class FileLoadTest {
                                 directory.resolve("latin.csv"), "id,note\n1,ü\n", StandardCharsets.ISO_8859_1))
                         .requireFailure())
                 .contains("UTF-8");
-        assertThat(load(writeFile("semicolon.csv", "id;note\n")).requireFailure())
-                .contains("--delimiter");
+        assertThat(load(writeFile("colon.csv", "id:note\n")).requireFailure()).contains("--delimiter");
         cluster.execute("ALTER TABLE item ADD due date");
         assertThat(load(writeFile("date.csv", "id,due\n1,06/01/2027\n")).requireFailure())
                 .contains("line 2", "YYYY-MM-DD");

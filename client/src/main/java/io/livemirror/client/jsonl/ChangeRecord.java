@@ -73,15 +73,18 @@ final class ChangeRecord {
                 throw createInvalid("expected one JSON object on each line");
             }
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-                parser.nextToken();
+                // Serializers of one record type write null for the fields that an operation lacks.
+                if (parser.nextToken() == JsonToken.VALUE_NULL) {
+                    continue;
+                }
                 switch (name) {
                     case "op" -> setOperation(readString(parser));
                     case "table" -> readTable(tables.apply(readString(parser)));
                     case "sequence" -> sequence = readInteger(parser);
                     case "commit_timestamp" -> commitTimestamp = readTimestamp(parser);
                     case "timestamp" -> timestamp = readTimestamp(parser);
-                    case "key" -> hasKey = readObject(parser, line, true);
-                    case "row" -> hasRow = readObject(parser, line, false);
+                    case "key" -> readObject(parser, line, true);
+                    case "row" -> readObject(parser, line, false);
                     default ->
                         throw createInvalid(
                                 "field \"%s\" is unknown; expected op, sequence, commit_timestamp, timestamp, table, key or row"
@@ -102,10 +105,7 @@ final class ChangeRecord {
         table = namedTable;
     }
 
-    private boolean readObject(JsonParser parser, LineReader line, boolean isKey) throws IOException {
-        if (parser.hasToken(JsonToken.VALUE_NULL)) {
-            return false;
-        }
+    private void readObject(JsonParser parser, LineReader line, boolean isKey) throws IOException {
         if (!parser.isExpectedStartObjectToken()) {
             throw createWrongValue(parser, "an object");
         }
@@ -115,7 +115,8 @@ final class ChangeRecord {
         } else {
             table.parseObject(parser, line, isKey ? table.key : table.row);
         }
-        return true;
+        hasKey |= isKey;
+        hasRow |= !isKey;
     }
 
     private static String readString(JsonParser parser) throws IOException {
@@ -127,7 +128,7 @@ final class ChangeRecord {
 
     private static long readInteger(JsonParser parser) throws IOException {
         try {
-            return Long.parseLong(parser.getText());
+            return Long.parseLong(parser.getText().replaceFirst("\\.0$", ""));
         } catch (NumberFormatException e) {
             throw createWrongValue(parser, "a 64-bit integer");
         }

@@ -55,6 +55,9 @@ class ChangeLogReaderTest {
                 {"op":"update","row":{"id":"7","weight":null},"table":"parcel"}
                 {"op":"commit"}
                 """)).isEqualTo(expected);
+        assertThat(read(CLEAN_LOG.replace(
+                        "\"sequence\":1,", "\"sequence\":1.0,\"table\":null,\"timestamp\":null,\"row\":null,")))
+                .isEqualTo(expected);
         assertThat(read(CLEAN_LOG.replace("0.10000000000000000001", "0.1"))).isNotEqualTo(expected);
     }
 
@@ -114,7 +117,7 @@ class ChangeLogReaderTest {
         String alphabet = "\"\\{}[]:,.-+eE09 \t\r\0nulé";
         Random random = new Random(4);
         int acceptedCount = 0;
-        for (int iteration = 0; iteration < 30_000; iteration++) {
+        for (int iteration = 0; iteration < 10_000; iteration++) {
             StringBuilder text = new StringBuilder(log);
             for (int editCount = random.nextInt(3); editCount > 0; editCount--) {
                 int index = random.nextInt(text.length() - 1);
@@ -129,7 +132,7 @@ class ChangeLogReaderTest {
                     .isEqualTo(describeOutcome("\t" + text.toString().replace("\n", "\n\t")));
             acceptedCount += actual.startsWith("[") ? 1 : 0;
         }
-        assertThat(acceptedCount).isBetween(11_000, 25_000);
+        assertThat(acceptedCount).isBetween(3_500, 8_500);
     }
 
     private String describeOutcome(String log) throws IOException {

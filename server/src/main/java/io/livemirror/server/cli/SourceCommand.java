@@ -104,10 +104,11 @@ final class SourceCommand {
                     String tableName,
             @Option(
                             names = "--delimiter",
-                            defaultValue = ",",
                             paramLabel = "CHARACTER",
-                            description = "The field separator of CSV files.")
-                    char delimiter,
+                            description =
+                                    "The field separator of CSV files. The default is the comma, semicolon, tab or | of the header.")
+                    @Nullable
+                    Character delimiter,
             @Mixin CredentialOptions credentials,
             @Parameters(arity = "1..*", paramLabel = "FILE", description = "A .parquet file, or CSV with a header.")
                     List<Path> files) {

@@ -25,12 +25,12 @@ public final class FileLoader {
 
     private final SourceWriter writer;
     private final TableSchema table;
-    private final char delimiter;
+    private final @Nullable Character delimiter;
     private final long timestampMicros;
     private long sequence;
     private long rowCount;
 
-    public FileLoader(SourceWriter writer, TableSchema table, char delimiter) {
+    public FileLoader(SourceWriter writer, TableSchema table, @Nullable Character delimiter) {
         this.writer = writer;
         this.table = table;
         this.delimiter = delimiter;
@@ -103,7 +103,7 @@ public final class FileLoader {
                                 .formatted(
                                         table.formatName(),
                                         name,
-                                        name.matches("(?s).*[,;|\\t].*")
+                                        name.matches("(?s).*[,;:|\\t].*")
                                                 ? "set the file's separator with --delimiter"
                                                 : "its columns are "
                                                         + table.columns().stream()
