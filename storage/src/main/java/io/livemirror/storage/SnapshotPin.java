@@ -2,6 +2,7 @@ package io.livemirror.storage;
 
 import io.livemirror.core.vector.Batch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one snapshot of all tables of one source readable until it is closed. It does not delay flushes, rewrites or
@@ -12,6 +13,11 @@ public interface SnapshotPin extends AutoCloseable {
 
     /** Returns the state at the snapshot. A table that the source has never written is ready and empty. */
     TableState getTableState(int tableId);
+
+    /** Returns the error that names the corrupt object, if one is why this replica is missing the table's data. */
+    default @Nullable String findCorruption(int tableId) {
+        return null;
+    }
 
     /** Returns the row groups, files and write buffers alike, that can hold rows of the snapshot, oldest first. */
     List<RowGroupView> getRowGroups(int tableId);

@@ -98,6 +98,10 @@ public interface SourceStore extends AutoCloseable {
     /** Returns the number of changes so far that found an unexpected or a missing key. Thread-safe. */
     long getAnomalyCount();
 
+    /** Returns the error of a table whose rows a corrupt object has made unreadable, or null. Thread-safe. */
+    @Nullable
+    String findCorruption();
+
     /** Thread-safe. */
     List<TableStatistics> getTableStatistics();
 

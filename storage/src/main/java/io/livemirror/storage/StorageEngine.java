@@ -1,5 +1,6 @@
 package io.livemirror.storage;
 
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,16 @@ public interface StorageEngine extends AutoCloseable {
      * @throws java.nio.file.NoSuchFileException if a later checkpoint has replaced this one; restore that one instead
      */
     SourceStore openStore(int sourceId, @Nullable String checkpointName, StoreListener listener) throws IOException;
+
+    /** Returns the newest checkpoint in the object store that records its log position, or null. Blocks. */
+    @Nullable
+    StoredCheckpoint findNewestCheckpoint(int sourceId) throws IOException;
+
+    /**
+     * Replaces a corrupt object with this node's cached copy, if that is valid. Returns whether the stored object is now
+     * valid. Blocks.
+     */
+    boolean repairObject(int sourceId, ObjectName name) throws IOException;
 
     /** Deletes all objects of a dropped source. Blocks. */
     void deleteSourceObjects(int sourceId) throws IOException;

@@ -14,6 +14,11 @@ public interface StoreListener {
      */
     void onFilesUploaded(long uploadTerm, byte[] announcement);
 
+    /** Returns what a log needs to continue from a checkpoint that is being cut, or nothing. Called at the cut. */
+    default byte[] describeLogPosition() {
+        return new byte[0];
+    }
+
     /** Reports a durable checkpoint. It may be logged only while {@code uploadTerm} is the latest term in the log. */
     void onCheckpointWritten(long uploadTerm, String checkpointName);
 

@@ -4,11 +4,14 @@ import static io.livemirror.storage.fixture.ReplicaPair.BUFFER_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,15 +104,87 @@ class CheckpointTest extends ReplicaPairTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".checkpoint", ".deletions", ".index"})
+    @ValueSource(strings = {".checkpoint", ".deletions"})
     void refusesACorruptObject(String suffix) throws IOException {
         loadTable();
+        String key = corruptObject(suffix);
+
+        assertThatThrownBy(pair.follower::restartStore).hasMessageStartingWith(key + " is corrupt: checksum=");
+    }
+
+    @Test
+    void rebuildsACorruptIndexRun() throws IOException {
+        loadTable();
+        corruptObject(".index");
+        pair.follower.restartStore();
+
+        pair.assertSnapshot(pair.updateKeys(IntStream.range(0, ROW_COUNT).filter(key -> key % 5 == 1)));
+        assertThat(pair.follower.getStore().getAnomalyCount()).isZero();
+    }
+
+    @Test
+    void tableWithACorruptFileUploadsNothingUntilItIsReloaded() throws IOException {
+        loadTable();
+        String key = pair.objectStore.listKeys(".flush").getLast();
+        pair.objectStore.put(key, MemorySegment.ofArray(new byte[100]));
+        pair.uploader.restartStore();
+        pair.uploader.claimUploads();
+        pair.insertKeys(IntStream.range(ROW_COUNT, 2 * ROW_COUNT));
+        long timestamp = pair.updateKeys(IntStream.range(0, 2 * ROW_COUNT).filter(index -> index % 5 == 1));
+        pair.finishDelayedWork();
+        try (SnapshotPin lost = pair.pinSnapshot(pair.uploader, timestamp);
+                SnapshotPin intact = pair.pinSnapshot(pair.follower, timestamp)) {
+            assertThat(lost.findCorruption(TABLE_ID)).contains(key + " is corrupt");
+            pair.assertSnapshot(intact);
+        }
+        pair.commitCheckpoint();
+        pair.uploader.restartStore();
+        pair.uploader.claimUploads();
+        assertThat(pair.uploader.getStore().findCorruption()).isNotNull();
+
+        reloadTable();
+    }
+
+    @Test
+    void replayThatReadsACorruptBlockLosesOnlyTheTable() throws IOException {
+        loadTable();
+        for (String key : pair.objectStore.listKeys(".flush")) {
+            byte[] content = pair.objectStore.get(key).clone();
+            Arrays.fill(content, 0, content.length / 2, (byte) 1);
+            pair.objectStore.put(key, MemorySegment.ofArray(content));
+        }
+        pair.follower.restartStore();
+        assertThat(pair.follower.getStore().findCorruption()).isNull();
+        // A partial update copies the omitted column from the file.
+        pair.commitChanges(() -> IntStream.range(0, 50)
+                .map(index -> 5 * index + 1)
+                .forEach(index -> pair.source.updateRow(
+                        TABLE_ID, ReplicaPair.createKey(index), Map.of(1, Integer.toString(index), 3, "7"))));
+
+        assertThat(pair.follower.getStore().findCorruption()).contains(".flush is corrupt");
+        reloadTable();
+    }
+
+    /** Also checks that both replicas agree on the row ids, because the follower adopts the new files. */
+    private void reloadTable() {
+        pair.commitChanges(() -> {
+            pair.source.insertRow(TABLE_ID, ReplicaPair.createRow(-1, "before the load"));
+            pair.source.beginLoad(TABLE_ID);
+        });
+        pair.insertKeys(IntStream.range(0, 2 * BUFFER_ROW_COUNT));
+        pair.commitChanges(() -> pair.source.endLoad(TABLE_ID));
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+        pair.assertSnapshot(pair.updateKeys(IntStream.range(0, BUFFER_ROW_COUNT)));
+        assertThat(pair.replicas).allMatch(replica -> replica.getStore().findCorruption() == null);
+    }
+
+    private String corruptObject(String suffix) throws IOException {
         String key = pair.objectStore.listKeys(suffix).getLast();
         byte[] content = pair.objectStore.get(key);
         content[content.length / 2] ^= 1;
         pair.objectStore.put(key, MemorySegment.ofArray(content));
-
-        assertThatThrownBy(pair.follower::restartStore).hasMessageStartingWith(key + " is corrupt: checksum=");
+        return key;
     }
 
     @Test

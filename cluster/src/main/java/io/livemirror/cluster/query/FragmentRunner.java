@@ -62,6 +62,13 @@ record FragmentRunner(
     }
 
     private static void checkTableReady(TableSchema table, PinnedSource source) {
+        String corruption = source.pin().findCorruption(table.id());
+        if (corruption != null) {
+            throw new LivemirrorException(
+                    SqlState.DATA_CORRUPTED,
+                    "table \"%s\" of source \"%s\" is unreadable: %s; restore that object, or reload the table in that source"
+                            .formatted(table.formatName(), source.name(), corruption));
+        }
         String problem = switch (source.pin().getTableState(table.id())) {
             case READY -> null;
             case LOADING -> "the load of table \"%s\" from source \"%s\" is incomplete";

@@ -48,6 +48,18 @@ record QueryNode(
         }
     }
 
+    /** Fails with SQLSTATE XX001 if a corrupt object prevents the restore of one of the sources on all its replicas. */
+    void checkNotCorrupt(List<SourceDefinition> sources) {
+        for (SourceDefinition source : sources) {
+            String corruption = watermarks.findCorruption(source.id());
+            if (corruption != null) {
+                throw new LivemirrorException(
+                        SqlState.DATA_CORRUPTED,
+                        "source \"%s\" cannot be restored: %s".formatted(source.name(), corruption));
+            }
+        }
+    }
+
     /** Returns the resources of a query or a fragment. A {@code memoryLimitBytes} of 0 means the node's default. */
     QueryRuntime createRuntime(
             QueryTask task,

@@ -68,6 +68,7 @@ final class ReplicaChooser {
                 node.checkNotDropped(List.of(source));
                 long remainingNanos = SnapshotChooser.REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
                 if (remainingNanos <= 0) {
+                    node.checkNotCorrupt(List.of(source));
                     throw new LivemirrorException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "source \"%s\" has no reachable replica that has applied the snapshot at %s"

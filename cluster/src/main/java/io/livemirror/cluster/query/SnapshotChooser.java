@@ -90,6 +90,9 @@ final class SnapshotChooser {
             node.checkNotDropped(sources);
             long remainingNanos = unmet.timeoutNanos - (clock.getMonotonicNanos() - startNanos);
             if (remainingNanos <= 0) {
+                if (unmet.state == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+                    node.checkNotCorrupt(sources);
+                }
                 throw new LivemirrorException(unmet.state, unmet.message);
             }
             view = waitForAdvance(watermarks, view, remainingNanos, task);

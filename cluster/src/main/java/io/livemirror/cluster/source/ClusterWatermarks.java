@@ -1,5 +1,7 @@
 package io.livemirror.cluster.source;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What this node knows about the progress of every source, for choosing snapshots. Thread-safe.
  *
@@ -14,4 +16,9 @@ public interface ClusterWatermarks {
 
     /** Blocks until a view newer than {@code previousView} exists or the timeout elapses, and returns the latest. */
     WatermarkView waitForAdvance(WatermarkView previousView, long timeoutNanos) throws InterruptedException;
+
+    /** Returns the error of a corrupt object that a replica of the source has reported, or null. */
+    default @Nullable String findCorruption(int sourceId) {
+        return null;
+    }
 }

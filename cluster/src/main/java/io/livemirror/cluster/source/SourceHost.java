@@ -14,6 +14,7 @@ import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -174,6 +175,46 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "node %d cannot recover sourceId=%d: it is no member, or a reachable member has a leader or a longer log"
                             .formatted(node.getNodeId(), sourceId));
+        }
+    }
+
+    /** Restarts a source whose logs are lost from its newest checkpoint. The transactions after that must be sent again. */
+    public void restoreSource(int sourceId) {
+        StoredCheckpoint checkpoint = findNewestCheckpoint(sourceId);
+        if (!isCaughtUp(sourceId)) {
+            recoverSource(sourceId);
+            long deadlineNanos = System.nanoTime() + CALL_TIMEOUT.toNanos();
+            while (!isCaughtUp(sourceId) && System.nanoTime() - deadlineNanos < 0) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+            }
+        }
+        if (!call(() -> node.restoreSource(sourceId, checkpoint))) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the log of sourceId=%d is not behind checkpoint=%s, so restoring that would only lose transactions"
+                            .formatted(sourceId, checkpoint.name()));
+        }
+    }
+
+    private boolean isCaughtUp(int sourceId) {
+        return call(() -> {
+            RaftGroup group = node.findGroup(sourceId);
+            return group != null && group.isCaughtUp();
+        });
+    }
+
+    private StoredCheckpoint findNewestCheckpoint(int sourceId) {
+        try {
+            StoredCheckpoint checkpoint = node.getReplayEnvironment().storage().findNewestCheckpoint(sourceId);
+            if (checkpoint == null) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "sourceId=%d has no checkpoint that records its log position".formatted(sourceId));
+            }
+            return checkpoint;
+        } catch (IOException e) {
+            throw new LivemirrorException(
+                    SqlState.IO_ERROR, "cannot list the checkpoints of sourceId=%d: %s".formatted(sourceId, e), e);
         }
     }
 

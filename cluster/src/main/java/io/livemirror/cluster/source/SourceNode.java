@@ -4,6 +4,9 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.ingest.BatchValidator;
 import io.livemirror.cluster.source.ingest.SenderStream;
@@ -18,6 +21,7 @@ import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +48,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ReplayEnvironment replayEnvironment;
     private final WatermarkExchange exchange;
     private final BatchValidator validator;
+    private final ObjectRepairs repairs;
     private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
     private final ConcurrentSkipListMap<Integer, SourceStore> stores = new ConcurrentSkipListMap<>();
 
@@ -82,6 +87,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 environment.readExecutor(),
                 options.checkpointInterval());
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());
+        repairs = new ObjectRepairs(transport, replayEnvironment);
         validator = new BatchValidator(catalogs);
         for (int sourceId : log.getRecoveredGroupIds()) {
             SourceDefinition definition = catalog.sources().get(sourceId);
@@ -169,6 +175,29 @@ public final class SourceNode implements IngestService, ServingStores {
         return replica == null ? null : replica.getGroup();
     }
 
+    /**
+     * Replaces the log of a source with {@code checkpoint}. Returns false, and changes nothing, unless this member has
+     * caught up with a log that ends before the checkpoint.
+     */
+    public boolean restoreSource(int sourceId, StoredCheckpoint checkpoint) {
+        RaftGroup group = findGroup(sourceId);
+        if (group == null || !group.isCaughtUp()) {
+            return false;
+        }
+        SourceState cut =
+                SourceEntryCodec.decodeSnapshot(checkpoint.logPosition()).state();
+        SourceState logged =
+                SourceSnapshot.computeState(group.getLog(), group.getLog().getLastIndex());
+        if (logged.progress().watermarkMicros() >= cut.progress().watermarkMicros()) {
+            return false;
+        }
+        // An upload term is the index of an entry, and the names of objects must stay unique.
+        group.restartFromSnapshot(
+                checkpoint.highestUploadTerm(),
+                SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cut, checkpoint.name())));
+        return true;
+    }
+
     /** Returns the latest failure of a replay or a restore that was not an I/O error. */
     public @Nullable Exception getReplayFailure() {
         return replayFailure;
@@ -204,6 +233,10 @@ public final class SourceNode implements IngestService, ServingStores {
 
     Catalog getCatalog() {
         return catalog;
+    }
+
+    ObjectRepairs getRepairs() {
+        return repairs;
     }
 
     WatermarkExchange getExchange() {

@@ -19,6 +19,7 @@ import io.livemirror.log.raft.ReplicatedLog;
 import io.livemirror.log.raft.TargetMembership;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
@@ -35,6 +36,7 @@ final class SourceReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceReplica.class);
     private static final long RESTORE_RETRY_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
+    private static final long REPAIR_RETRY_MICROS = TimeUnit.SECONDS.toMicros(5);
     /** A follower with a larger replay backlog slows the source down, so that it does not fall behind for ever. */
     private static final long BACKPRESSURE_BACKLOG_BYTES = 16 << 20;
 
@@ -54,6 +56,7 @@ final class SourceReplica {
     private @Nullable SourceStore publishedStore;
     private @Nullable String replayError;
     private boolean keepingUp;
+    private long nextRepairMicros = Long.MIN_VALUE;
     private long nextRestoreMicros = Long.MIN_VALUE;
 
     SourceReplica(SourceNode node, ReplicatedLog log, SourceDefinition definition, boolean isNew) {
@@ -108,6 +111,7 @@ final class SourceReplica {
     private void process() {
         committed.advance();
         updateTail();
+        repairCorruption();
         updateSession();
         long savedIndex = group.getCommitIndex();
         long backlogBytes = 0;
@@ -133,6 +137,9 @@ final class SourceReplica {
     }
 
     private ApplicationState computeApplicationState(long backlogBytes) {
+        if (keepingUp && session != null && session.findCorruption() != null) {
+            return ApplicationState.DAMAGED;
+        }
         if (keepingUp) {
             return backlogBytes > BACKPRESSURE_BACKLOG_BYTES ? ApplicationState.BACKLOGGED : ApplicationState.SERVING;
         }
@@ -160,6 +167,27 @@ final class SourceReplica {
         }
     }
 
+    /** Restores the checkpoint again once the corrupt object has been repaired, by a peer or by the operator. */
+    private void repairCorruption() {
+        ReplaySession damaged = session;
+        String corruption = damaged == null ? null : damaged.findCorruption();
+        if (corruption == null || node.getClock().getMicros() < nextRepairMicros) {
+            return;
+        }
+        nextRepairMicros = node.getClock().getMicros() + REPAIR_RETRY_MICROS;
+        ObjectName name = ObjectName.findName(corruption);
+        if (name != null) {
+            LOGGER.error("Trying to repair an object of sourceId={}: {}", definition.id(), corruption);
+            node.getRepairs()
+                    .startRepair(definition.id(), name, definition.placement().servingNodeIds(), () -> {
+                        if (session != null && session.equals(damaged) && session.findCorruption() != null) {
+                            close(() -> {});
+                            group.markChanged();
+                        }
+                    });
+        }
+    }
+
     private void updateSession() {
         if (session != null && session.getFailure() != null) {
             nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
@@ -181,8 +209,9 @@ final class SourceReplica {
     }
 
     private void noteFailure(Exception failure) {
-        String message =
-                "replay on node %d failed and will restore a checkpoint: %s".formatted(node.getNodeId(), failure);
+        String message = failure instanceof LivemirrorException error && error.isCorruption()
+                ? ReplicaReport.CORRUPTION_PREFIX + error.getMessage()
+                : "replay on node %d failed and will restore a checkpoint: %s".formatted(node.getNodeId(), failure);
         if (!message.equals(replayError)) {
             LOGGER.warn("Cannot replay sourceId={}", definition.id(), failure);
         }
@@ -219,7 +248,10 @@ final class SourceReplica {
                 : SourceProgress.INITIAL;
         SourceState state = session != null && publishedStore != null ? session.getAppliedState() : null;
         String error = ingest.getError();
-        if (error == null) {
+        String corruption = session == null ? null : session.findCorruption();
+        if (error == null && corruption != null) {
+            error = ReplicaReport.CORRUPTION_PREFIX + corruption;
+        } else if (error == null) {
             error = session == null || replayError != null ? replayError : session.getCheckpointError();
         }
         return new ReplicaReport(

@@ -26,6 +26,10 @@ public class LivemirrorException extends RuntimeException {
         return new LivemirrorException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
     }
 
+    public boolean isCorruption() {
+        return getSqlState() == SqlState.DATA_CORRUPTED;
+    }
+
     public SqlState getSqlState() {
         return sqlState;
     }

@@ -110,6 +110,13 @@ public final class DataFile {
         return columns.get(index);
     }
 
+    /** Verifies every column, which reads otherwise do block by block. */
+    public void verifyColumns() {
+        for (int index = 0; index < columnIds.length; index++) {
+            createColumn(index).verifyChecksums();
+        }
+    }
+
     /** Verifies and returns the content of a section. */
     public MemorySegment readSection(int sectionId) {
         return content.verifyExtent(getSectionExtent(sectionId), "section " + sectionId);

@@ -137,4 +137,11 @@ public final class FileColumn implements EncodedColumn {
         buffer.get(data, 0, byteCount);
         return new Dictionary(new BytesVector(data, starts, lengths, null), size);
     }
+
+    void verifyChecksums() {
+        for (int blockIndex = 0; blockIndex < EncodedColumn.countBlocks(rowCount); blockIndex++) {
+            getBlock(blockIndex);
+        }
+        content.verifyExtent(dictionaryExtent, "the dictionary of column " + columnId);
+    }
 }

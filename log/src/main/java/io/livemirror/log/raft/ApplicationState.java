@@ -6,6 +6,8 @@ public enum ApplicationState {
     ABSENT(0),
     /** It is restoring a snapshot or applying a backlog, which makes its whole node a poor leader meanwhile. */
     RECOVERING(0),
+    /** It runs, but has lost a part of its state, so it should lead only if no member is serving. */
+    DAMAGED(MemberFlags.DAMAGED),
     /** It has applied nearly all committed entries. */
     SERVING(MemberFlags.SERVING),
     /** It is serving, but the leader should delay new data until it has applied more. */

@@ -37,7 +37,7 @@ final class FollowerProgress {
     /** For how many heartbeat intervals the follower has been confirmed and nearly up to date. */
     int currentTickCount;
 
-    /** For how many of those it has also been serving, with no recovery in progress on its node. */
+    /** For how many of those it has also been serving. */
     int servingTickCount;
     /** For how many heartbeat intervals its write delay has been much lower than the leader's. */
     int fasterTickCount;

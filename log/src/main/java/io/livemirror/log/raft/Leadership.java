@@ -147,10 +147,9 @@ final class Leadership {
                     && follower.hasFlag(MemberFlags.CONFIRMED)
                     && follower.matchIndex >= previousTickCommitIndex;
             follower.currentTickCount = current ? Math.min(follower.currentTickCount + 1, Short.MAX_VALUE) : 0;
-            follower.servingTickCount =
-                    follower.hasFlag(MemberFlags.SERVING) && !follower.hasFlag(MemberFlags.NODE_RECOVERING)
-                            ? Math.min(follower.servingTickCount + 1, follower.currentTickCount)
-                            : 0;
+            follower.servingTickCount = follower.hasFlag(MemberFlags.SERVING)
+                    ? Math.min(follower.servingTickCount + 1, follower.currentTickCount)
+                    : 0;
             follower.lagging = follower.matchIndex < previousTickCommitIndex;
             if (follower.lagging) {
                 node.getCatchUpWindows().addLaggingMember(follower.nodeId);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class LeadershipTransfer {
     /** A follower is current for this many heartbeat intervals before it takes over from a leader that is leaving. */
     private static final int STABLE_TICK_COUNT = 10;
-    /** It serves for this many before it takes over from a healthy leader, so that a restarted JVM has compiled its code. */
+    /** It serves for this many before it takes over from a healthy leader. */
     private static final int PREFERENCE_TICK_COUNT = 50;
 
     /** Exceeds the period of {@link WriteDelayMonitor}, because two nodes notice a common slowdown at different times. */
@@ -17,9 +17,14 @@ final class LeadershipTransfer {
     /** A difference of write delays up to this one is not worth a transfer, whatever their ratio. */
     private static final long INSIGNIFICANT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** Less than that for not serving, because only a serving leader writes the checkpoint that frees the log. */
-    private static final int LOG_FULL_PENALTY = 50;
+    private static final int NOT_YET_FAST_FLAGS = MemberFlags.DEMOTED | MemberFlags.WARMING_UP;
+    /** More than any rank among the serving members. */
+    private static final int NOT_YET_FAST_PENALTY = 10;
 
+    /** Less than that for not serving, because only a serving leader writes the checkpoint that frees the log. */
+    private static final int LOG_FULL_PENALTY = 20;
+
+    private static final int DAMAGED_PENALTY = 50;
     private static final int NOT_SERVING_PENALTY = 100;
     private static final int LEAVING_PENALTY = 1_000;
     private static final int AVOIDS_LEADERSHIP_PENALTY = 10_000;
@@ -80,7 +85,8 @@ final class LeadershipTransfer {
         int bestPenalty = Math.min(leaderPenalty, AVOIDS_LEADERSHIP_PENALTY);
         FollowerProgress best = null;
         for (FollowerProgress follower : followers) {
-            int penalty = computePenalty(follower.nodeId, follower.flags);
+            int penalty = computePenalty(follower.nodeId, follower.flags)
+                    + (follower.hasFlag(NOT_YET_FAST_FLAGS) ? NOT_YET_FAST_PENALTY : 0);
             if (penalty < bestPenalty && follower.currentTickCount >= requiredTickCount && isVoter(follower)) {
                 bestPenalty = penalty;
                 best = follower;
@@ -109,7 +115,7 @@ final class LeadershipTransfer {
             if ((follower.fasterTickCount == FASTER_TICK_COUNT || isPreferred)
                     && penalty < bestPenalty
                     && follower.servingTickCount >= PREFERENCE_TICK_COUNT
-                    && !follower.hasFlag(MemberFlags.DEMOTED)
+                    && !follower.hasFlag(NOT_YET_FAST_FLAGS)
                     && isVoter(follower)) {
                 bestPenalty = penalty;
                 best = follower;
@@ -133,7 +139,9 @@ final class LeadershipTransfer {
     private int computePenalty(int nodeId, int flags) {
         TargetMembership target = group.getTarget();
         int rank = target.servingIds().indexOf(nodeId);
-        return (rank >= 0 && MemberFlags.contains(flags, MemberFlags.SERVING) ? rank : NOT_SERVING_PENALTY)
+        int notServingPenalty =
+                MemberFlags.contains(flags, MemberFlags.DAMAGED) ? DAMAGED_PENALTY : NOT_SERVING_PENALTY;
+        return (rank >= 0 && MemberFlags.contains(flags, MemberFlags.SERVING) ? rank : notServingPenalty)
                 + (MemberFlags.contains(flags, MemberFlags.LOG_FULL) ? LOG_FULL_PENALTY : 0)
                 + (target.memberIds().contains(nodeId) ? 0 : LEAVING_PENALTY)
                 + (MemberFlags.contains(flags, MemberFlags.AVOIDS_LEADERSHIP) ? AVOIDS_LEADERSHIP_PENALTY : 0);

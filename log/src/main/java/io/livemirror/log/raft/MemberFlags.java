@@ -20,8 +20,11 @@ final class MemberFlags {
     /** It has recently given up leaderships because it was slow. */
     static final int DEMOTED = 1 << 5;
 
-    /** Its node is rebuilding the application of some group. */
-    static final int NODE_RECOVERING = 1 << 6;
+    /** Its node is rebuilding the application of some group, or has just finished. */
+    static final int WARMING_UP = 1 << 6;
+
+    /** It runs the application, which has lost a part of its state. */
+    static final int DAMAGED = 1 << 7;
 
     private static final int DELAY_SHIFT = 16;
     private static final long DELAY_UNIT_NANOS = 250_000;

@@ -206,6 +206,18 @@ public final class RaftGroup {
         return result;
     }
 
+    /**
+     * Replaces the log with a snapshot at an index above {@code usedIndex}, and leads from there as the only voter. The
+     * other members discard their logs. It is for an operator who has lost all copies of the log.
+     */
+    public void restartFromSnapshot(long usedIndex, byte[] snapshotData) {
+        resign();
+        commitIndex = Math.max(usedIndex, log.getLastIndex()) + 1;
+        log.install(new Snapshot(commitIndex, computeNextEpochTerm(), List.of(node.getNodeId()), snapshotData));
+        elections.discardBallot();
+        leadNewEpoch();
+    }
+
     @Override
     public String toString() {
         return "groupId=%d term=%d leaderId=%d confirmed=%s voterIds=%s snapshotIndex=%d commitIndex=%d lastIndex=%d"
@@ -326,7 +338,7 @@ public final class RaftGroup {
     }
 
     void leadNewEpoch() {
-        log.setTerm(((getTerm() >>> EPOCH_SHIFT) + 1) << EPOCH_SHIFT, true);
+        log.setTerm(computeNextEpochTerm(), true);
         becomeLeader(List.of(node.getNodeId()));
     }
 
@@ -364,6 +376,10 @@ public final class RaftGroup {
 
     int computeFlags() {
         return applicationState.flags | node.computeFlags() | (confirmed ? MemberFlags.CONFIRMED : 0);
+    }
+
+    private long computeNextEpochTerm() {
+        return ((getTerm() >>> EPOCH_SHIFT) + 1) << EPOCH_SHIFT;
     }
 
     private void resign() {

@@ -224,11 +224,20 @@ public final class ReplicatedLog implements Closeable {
         return wal.getLiveBytes() > options.budgetBytes() || entryCount > options.maxEntryCount();
     }
 
+    private int computeSpeedFlags() {
+        long nowNanos = getNowNanos();
+        writeDelays.advanceTime(nowNanos);
+        if (groups.values().stream().anyMatch(RaftGroup::isRecovering)) {
+            transferSchedule.recordRecovery(nowNanos);
+        }
+        return MemberFlags.encodeDelay(writeDelays.getDelayNanos())
+                | (transferSchedule.isDemoted(nowNanos) ? MemberFlags.DEMOTED : 0)
+                | (transferSchedule.isWarmingUp(nowNanos) ? MemberFlags.WARMING_UP : 0);
+    }
+
     private void tick() {
         diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
-        speedFlags = MemberFlags.encodeDelay(writeDelays.getDelayNanos())
-                | (transferSchedule.isDemoted(getNowNanos()) ? MemberFlags.DEMOTED : 0)
-                | (groups.values().stream().anyMatch(RaftGroup::isRecovering) ? MemberFlags.NODE_RECOVERING : 0);
+        speedFlags = computeSpeedFlags();
         catchUpWindows.clear();
         entryCount = 0;
         long firstPosition = wal.getEndPosition();
@@ -269,7 +278,7 @@ public final class ReplicatedLog implements Closeable {
     private final class DurabilityListener implements WriteAheadLog.Listener {
         @Override
         public void onWriteCompleted(long durationNanos) {
-            writeDelays.recordWrite(durationNanos, getNowNanos());
+            writeDelays.recordWrite(durationNanos);
         }
 
         @Override

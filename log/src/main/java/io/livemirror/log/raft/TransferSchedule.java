@@ -3,7 +3,7 @@ package io.livemirror.log.raft;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces the leadership transfers that one node starts. Each transfer delays its source by a few round trips, and gives
+ * Paces the leadership transfers from and to one node. Each transfer delays its source by a few round trips, and gives
  * the successor work for which it may not have compiled code yet. journal/rejoin.md has the measurements.
  */
 final class TransferSchedule {
@@ -11,11 +11,16 @@ final class TransferSchedule {
     private static final long MIN_DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long MAX_DEMOTION_NANOS = TimeUnit.MINUTES.toNanos(16);
 
+    /** Lets the compiler of a restarted JVM catch up. */
+    private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private long warmUpEndNanos;
     private long nextOptionalNanos;
     private long demotionEndNanos;
     private long demotionNanos;
 
     TransferSchedule(long nowNanos) {
+        warmUpEndNanos = nowNanos;
         nextOptionalNanos = nowNanos;
         demotionEndNanos = nowNanos;
     }
@@ -39,6 +44,15 @@ final class TransferSchedule {
             demotionNanos = Math.clamp(isRepeated ? 2 * demotionNanos : 0, MIN_DEMOTION_NANOS, MAX_DEMOTION_NANOS);
         }
         demotionEndNanos = nowNanos + demotionNanos;
+    }
+
+    /** Records that this node is restoring a snapshot or applying a backlog. */
+    void recordRecovery(long nowNanos) {
+        warmUpEndNanos = nowNanos + WARM_UP_NANOS;
+    }
+
+    boolean isWarmingUp(long nowNanos) {
+        return nowNanos - warmUpEndNanos < 0;
     }
 
     boolean isDemoted(long nowNanos) {

@@ -21,9 +21,13 @@ final class WriteDelayMonitor {
         periodStartNanos = nowNanos;
     }
 
-    void recordWrite(long durationNanos, long nowNanos) {
+    void recordWrite(long durationNanos) {
         durationSum += (double) durationNanos;
         squareSum += (double) durationNanos * (double) durationNanos;
+    }
+
+    /** Ends the current period if it is due. One without writes counts as 0, so an idle node's estimate expires. */
+    void advanceTime(long nowNanos) {
         if (nowNanos - periodStartNanos < PERIOD_NANOS) {
             return;
         }

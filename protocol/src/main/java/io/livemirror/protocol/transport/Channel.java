@@ -13,5 +13,7 @@ public enum Channel {
     /** Announcements of catalog versions. */
     CATALOG,
     /** The balancer's requests for load reports, and the reports. */
-    PLACEMENT
+    PLACEMENT,
+    /** Requests to upload a cached copy of a corrupt object. */
+    REPAIR
 }

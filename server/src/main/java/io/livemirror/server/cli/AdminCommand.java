@@ -72,9 +72,14 @@ final class AdminCommand {
                     "Makes the node at --server lead a source that has lost its quorum for good. Saved transactions that only the lost nodes held are lost.")
     void recoverSource(
             @Mixin Target target,
+            @Option(
+                            names = "--from-checkpoint",
+                            description =
+                                    "Restarts a source whose logs are all lost from its newest checkpoint in the object store.")
+                    boolean isFromCheckpoint,
             @Parameters(paramLabel = "SOURCE", description = "The source's name.") String sourceName)
             throws IOException, InterruptedException {
-        target.printAction("recover-source", Map.of("source", sourceName));
+        target.printAction("recover-source", Map.of("source", sourceName, "from_checkpoint", isFromCheckpoint));
     }
 
     /** The node that performs an action. */

@@ -13,8 +13,9 @@ import java.util.function.IntConsumer;
  * The actions of {@code livemirror admin}.
  *
  * @param sourceRecovery makes this node the only voter of the source with a given id
+ * @param sourceRestoration restarts the source with a given id from its newest checkpoint
  */
-public record Administration(CatalogService catalogs, IntConsumer sourceRecovery) {
+public record Administration(CatalogService catalogs, IntConsumer sourceRecovery, IntConsumer sourceRestoration) {
     /** A message for the operator, and whether the action has taken its full effect. */
     record Outcome(String message, boolean finished) {}
 
@@ -28,7 +29,10 @@ public record Administration(CatalogService catalogs, IntConsumer sourceRecovery
                         request.path("draining").asBoolean(true));
             case "serving-replicas" ->
                 setServingReplicaCount(request.path("count").asInt());
-            case "recover-source" -> recoverSource(request.path("source").asText());
+            case "recover-source" ->
+                recoverSource(
+                        request.path("source").asText(),
+                        request.path("from_checkpoint").asBoolean());
             default ->
                 throw new LivemirrorException(
                         SqlState.UNDEFINED_OBJECT, "action \"%s\" does not exist".formatted(action));
@@ -77,12 +81,12 @@ public record Administration(CatalogService catalogs, IntConsumer sourceRecovery
         return new Outcome("each source will have %d serving replicas".formatted(count), false);
     }
 
-    private Outcome recoverSource(String name) {
+    private Outcome recoverSource(String name, boolean isFromCheckpoint) {
         SourceDefinition source = catalogs.getCatalog().findSource(name);
         if (source == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "source \"%s\" does not exist".formatted(name));
         }
-        sourceRecovery.accept(source.id());
+        (isFromCheckpoint ? sourceRestoration : sourceRecovery).accept(source.id());
         return new Outcome("this node now leads source \"%s\"".formatted(name), true);
     }
 }

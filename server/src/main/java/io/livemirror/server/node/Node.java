@@ -220,7 +220,7 @@ final class Node {
                         host::isReady,
                         metrics::scrape,
                         sql,
-                        new Administration(catalogs, host::recoverSource))));
+                        new Administration(catalogs, host::recoverSource, host::restoreSource))));
     }
 
     private static void waitUntilReady(SourceHost host) {

@@ -102,7 +102,7 @@ public final class CheckpointCoordinator {
         if (isBlocked) {
             return false;
         }
-        CheckpointTask task = new CheckpointTask(context, tables, term, chain);
+        CheckpointTask task = new CheckpointTask(context, tables, term, chain, listener.describeLogPosition());
         isWriting = true;
         chain = null;
         scheduler.setCheckpointTimestamp(source.snapshots().getWatermark());

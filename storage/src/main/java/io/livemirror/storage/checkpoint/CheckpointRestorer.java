@@ -1,5 +1,6 @@
 package io.livemirror.storage.checkpoint;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.RecentKeyTable;
@@ -19,6 +20,8 @@ import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /** Loads a checkpoint into an empty store. It reads the keys only of the rows that no index run covers. */
 final class CheckpointRestorer {
@@ -39,18 +42,37 @@ final class CheckpointRestorer {
         manifest.droppedTableIds().forEach(tables::dropTable);
         // Everything is mapped before any slow step, because the uploader deletes the objects of replaced checkpoints.
         for (Manifest.Table table : manifest.tables()) {
-            openObjects(table);
+            TableStore defined = tables.defineTable(table.schema());
+            restoreUnlessCorrupt(defined, () -> openObjects(defined, table));
         }
         applyDeletions();
         for (TableStore table : tables.getTables()) {
-            indexUncoveredRows(table);
+            restoreUnlessCorrupt(table, () -> indexUncoveredRows(table));
         }
     }
 
-    private void openObjects(Manifest.Table stored) throws IOException {
-        TableStore table = tables.defineTable(stored.schema());
+    private interface Step {
+        void runStep() throws IOException;
+    }
+
+    private static void restoreUnlessCorrupt(TableStore table, Step step) throws IOException {
+        try {
+            step.runStep();
+        } catch (LivemirrorException e) {
+            if (!e.isCorruption()) {
+                throw e;
+            }
+            table.loseRows(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void openObjects(TableStore table, Manifest.Table stored) throws IOException {
         table.getTimeline().setNextRowId(stored.nextRowId());
         table.setEpochs(stored.epochs());
+        if (table.getCurrentEpoch().isLost()) {
+            table.loseRows("an object of the table was corrupt, and a checkpoint has since dropped its rows");
+            return;
+        }
         List<RowGroup> groups = new ArrayList<>();
         try {
             context.objects().openObjects(stored.files(), this::openRowGroup, groups::add);
@@ -58,7 +80,20 @@ final class CheckpointRestorer {
             // After a failure, closing the store unmaps them.
             table.replaceGroups(List.of(), groups);
         }
-        context.objects().openObjects(stored.runs(), run -> IndexRun.openObject(context.objects(), run), table::addRun);
+        context.objects().openObjects(stored.runs(), this::openRun, run -> run.ifPresent(table::addRun));
+    }
+
+    /** A corrupt run is left out, and then rebuilt from the keys in the data files. */
+    private Optional<IndexRun> openRun(RangeObject object) throws IOException {
+        try {
+            return Optional.of(IndexRun.openObject(context.objects(), object));
+        } catch (LivemirrorException e) {
+            if (!e.isCorruption()) {
+                throw e;
+            }
+            LoggerFactory.getLogger(CheckpointRestorer.class).warn("Rebuilding an index run: {}", e.getMessage());
+            return Optional.empty();
+        }
     }
 
     private RowGroup openRowGroup(RangeObject object) throws IOException {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointTask implements Task {
     private final SourceObjects objects;
     private final UploadTerm term;
+    private final byte[] logPosition;
     private final long watermark;
     private final long horizon;
     private final long lastCommitTimestamp;
@@ -34,7 +35,12 @@ final class CheckpointTask implements Task {
 
     /** The checkpoint extends {@code previous}, or starts a new chain if that is null or has outgrown its base. */
     CheckpointTask(
-            MaintenanceContext context, SourceTables tables, UploadTerm term, @Nullable DeletionObjectChain previous) {
+            MaintenanceContext context,
+            SourceTables tables,
+            UploadTerm term,
+            @Nullable DeletionObjectChain previous,
+            byte[] logPosition) {
+        this.logPosition = logPosition;
         SourceContext source = context.source();
         this.term = term;
         objects = source.objects();
@@ -72,6 +78,7 @@ final class CheckpointTask implements Task {
         for (FileWriteTask flush : flushes) {
             flush.prepare();
         }
+        uploadLogPosition();
         Manifest manifest = new Manifest(
                 watermark,
                 horizon,
@@ -87,6 +94,16 @@ final class CheckpointTask implements Task {
         }
         // The first file has missed the deletions of all later uploads, which would make the install take milliseconds.
         flushes.forEach(FileWriteTask::copyNewDeletions);
+    }
+
+    private void uploadLogPosition() throws IOException {
+        if (logPosition.length > 0) {
+            try (ObjectOutput output = objects.createOutput()) {
+                output.write(logPosition);
+                output.writeTrailer();
+                objects.uploadObject(output, term, ObjectName.Kind.POSITION);
+            }
+        }
     }
 
     private void uploadDeletions() throws IOException {

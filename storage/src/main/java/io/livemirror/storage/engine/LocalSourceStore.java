@@ -24,6 +24,7 @@ import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -180,6 +181,14 @@ final class LocalSourceStore implements SourceStore {
     @Override
     public long getAnomalyCount() {
         return tables.getAnomalyCount();
+    }
+
+    @Override
+    public @Nullable String findCorruption() {
+        Map<Integer, String> corruptions = context.snapshots().getCorruptions();
+        return corruptions.isEmpty()
+                ? null
+                : corruptions.values().stream().findFirst().orElse(null);
     }
 
     @Override

@@ -8,10 +8,13 @@ import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.StoredCheckpoint;
+import io.livemirror.storage.checkpoint.ObjectRecovery;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.PageLoader.RecentPages;
 import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.SpillDirectory;
 import io.livemirror.storage.prefetch.DiskActivity;
@@ -71,6 +74,16 @@ public final class LocalStorageEngine implements StorageEngine {
             store.close();
             throw e;
         }
+    }
+
+    @Override
+    public @Nullable StoredCheckpoint findNewestCheckpoint(int sourceId) throws IOException {
+        return new ObjectRecovery(new SourceObjects(objectStore, spillDirectory, sourceId)).findNewestCheckpoint();
+    }
+
+    @Override
+    public boolean repairObject(int sourceId, ObjectName name) throws IOException {
+        return new ObjectRecovery(new SourceObjects(objectStore, spillDirectory, sourceId)).repairObject(name);
     }
 
     @Override

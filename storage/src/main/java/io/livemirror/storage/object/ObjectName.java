@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The name of a source's object, {@code TERM-NUMBER.KIND}. Names are never reused, and sort by when they were taken. */
 public record ObjectName(long uploadTerm, long number, Kind kind) implements Comparable<ObjectName> {
     private static final Pattern PATTERN =
-            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|index|deletions|checkpoint)");
+            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|index|deletions|checkpoint|position)");
     private static final Comparator<ObjectName> ORDER =
             Comparator.comparingLong(ObjectName::uploadTerm).thenComparingLong(ObjectName::number);
 
@@ -23,7 +23,9 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
         REWRITE,
         INDEX,
         DELETIONS,
-        CHECKPOINT
+        CHECKPOINT,
+        /** Where in the source's log the next checkpoint of the term was cut. */
+        POSITION
     }
 
     /** Returns the name that {@code text} spells, or null if it is not a name. */
@@ -37,6 +39,12 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
                 Long.parseLong(matcher.group(1)),
                 Long.parseLong(matcher.group(2)),
                 Kind.valueOf(matcher.group(3).toUpperCase(Locale.ROOT)));
+    }
+
+    /** Returns the first name that {@code errorMessage} mentions, or null. */
+    public static @Nullable ObjectName findName(String errorMessage) {
+        Matcher matcher = PATTERN.matcher(errorMessage);
+        return matcher.find() ? parseName(matcher.group()) : null;
     }
 
     @Override

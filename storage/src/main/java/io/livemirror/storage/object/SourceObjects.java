@@ -5,6 +5,7 @@ import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.memory.Mapping;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of one source, under {@code sources/ID/}. All methods block and are thread-safe. */
@@ -111,11 +113,23 @@ public final class SourceObjects {
         return objectStore.get(formatKey(name));
     }
 
+    /** Overwrites an object with {@code content}, which must be what was first uploaded under its name. */
+    public void restoreObject(ObjectName name, MemorySegment content) throws IOException {
+        objectStore.put(formatKey(name), content);
+    }
+
+    /** Returns the names of the source's objects, oldest first. */
+    public List<ObjectName> listObjects() throws IOException {
+        return objectStore.list(prefix).stream()
+                .flatMap(key -> Stream.ofNullable(ObjectName.parseName(key.substring(prefix.length()))))
+                .sorted()
+                .toList();
+    }
+
     public void deleteObjects(Predicate<ObjectName> filter) throws IOException {
-        for (String key : objectStore.list(prefix)) {
-            ObjectName name = ObjectName.parseName(key.substring(prefix.length()));
-            if (name != null && filter.test(name)) {
-                objectStore.delete(key);
+        for (ObjectName name : listObjects()) {
+            if (filter.test(name)) {
+                objectStore.delete(formatKey(name));
             }
         }
     }

@@ -101,6 +101,11 @@ public final class FileData extends RowData {
         writer.finish();
     }
 
+    /** Verifies the checksums that opening the file has not. */
+    public void verifyColumns() {
+        file.verifyColumns();
+    }
+
     public RowIdMap getRowIds() {
         return rowIds;
     }

@@ -59,6 +59,14 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     }
 
     @Override
+    public @Nullable String findCorruption(int tableId) {
+        TableVersion table = findTable(tableId);
+        return table != null && table.findEpoch(timestamp).isLost()
+                ? registry.getCorruptions().getOrDefault(tableId, "an object was corrupt at this snapshot")
+                : null;
+    }
+
+    @Override
     public List<RowGroupView> getRowGroups(int tableId) {
         TableVersion table = findTable(tableId);
         return table == null ? List.of() : readFiles(() -> createViews(table, _ -> true));

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotRegistry {
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
     private final RetiredParts retiredParts = new RetiredParts();
+    private final Map<Integer, String> corruptionsByTableId = new ConcurrentHashMap<>();
     private volatile SourceVersion version = new SourceVersion(0, Map.of(), Set.of());
     private volatile long watermark = SourceStore.NO_TIMESTAMP;
     private volatile long horizon = SourceStore.NO_TIMESTAMP;
@@ -37,6 +38,11 @@ public final class SnapshotRegistry {
 
     public void advanceHorizon(long timestamp) {
         horizon = Math.max(horizon, Math.min(watermark, timestamp));
+    }
+
+    /** Returns the error of each table whose current epoch {@linkplain TableEpoch#isLost is lost}. */
+    public Map<Integer, String> getCorruptions() {
+        return corruptionsByTableId;
     }
 
     public RetiredParts getRetiredParts() {

@@ -10,6 +10,15 @@ import io.livemirror.storage.TableState;
 public record TableEpoch(long timestamp, long floorRowId, boolean loading, boolean missingData) {
     public static final TableEpoch INITIAL = new TableEpoch(Long.MIN_VALUE, 0, false, false);
 
+    /** Returns the only epoch of a table whose rows a corrupt object has made unreadable at every timestamp. */
+    public static TableEpoch createLost(long floorRowId, boolean loading) {
+        return new TableEpoch(Long.MIN_VALUE, floorRowId, loading, true);
+    }
+
+    public boolean isLost() {
+        return missingData && timestamp == Long.MIN_VALUE;
+    }
+
     public TableState getState() {
         return missingData ? TableState.MISSING_DATA : loading ? TableState.LOADING : TableState.READY;
     }

@@ -1,5 +1,6 @@
 package io.livemirror.storage.table;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
@@ -36,7 +37,7 @@ final class ChangeReplayer {
             if (changes.operations()[changeIndex] > Operation.DELETE) {
                 replay.applyTableOperation(changeIndex++);
             } else {
-                changeIndex = replay.applySlice(changeIndex);
+                changeIndex = replay.applyOrSkipSlice(changeIndex);
             }
         }
         return replay.anomalyCount;
@@ -69,15 +70,36 @@ final class ChangeReplayer {
                 case Operation.TRUNCATE ->
                     table.truncateRows(timestamp, table.getCurrentEpoch().loading());
                 case Operation.LOAD_BEGIN -> table.truncateRows(timestamp, true);
-                case Operation.LOAD_END ->
+                case Operation.LOAD_END -> {
+                    if (table.getCurrentEpoch().isLost()) {
+                        table.skipRows(0, false);
+                    }
                     table.changeState(timestamp, false, table.getCurrentEpoch().missingData());
+                }
                 default -> throw new IllegalStateException("unknown operation=" + changes.operations()[changeIndex]);
             }
         }
 
         /** Applies the row changes from {@code startIndex} whose rows fit the write buffer, and returns their end. */
-        int applySlice(int startIndex) {
-            int endIndex = prepareSlice(startIndex);
+        int applyOrSkipSlice(int startIndex) {
+            boolean isLost = table.getCurrentEpoch().isLost();
+            int endIndex = prepareSlice(startIndex, isLost);
+            if (!isLost) {
+                try {
+                    applySlice(startIndex, endIndex);
+                    return endIndex;
+                } catch (LivemirrorException e) {
+                    if (!e.isCorruption()) {
+                        throw e;
+                    }
+                    table.loseRows(String.valueOf(e.getMessage()));
+                }
+            }
+            table.skipRows(probes.getRowCount(), table.getCurrentEpoch().loading());
+            return endIndex;
+        }
+
+        private void applySlice(int startIndex, int endIndex) {
             locator.locateRows(table, probes);
             byte[] operations = changes.operations();
             int rowOffset = 0;
@@ -96,16 +118,15 @@ final class ChangeReplayer {
             if (rowOffset > 0) {
                 appendRows();
             }
-            return endIndex;
         }
 
-        private int prepareSlice(int startIndex) {
+        private int prepareSlice(int startIndex, boolean isLost) {
             byte[] operations = changes.operations();
             int maxChangeCount = changes.omitted() == null ? SLICE_CHANGE_COUNT : MAX_SLICE_CHANGE_COUNT;
             int limitIndex = Math.min(operations.length, startIndex + maxChangeCount);
             sliceFirstRowId = timeline.getNextRowId();
             activeGroup = null;
-            long capacity = 1;
+            long capacity = isLost ? MAX_SLICE_CHANGE_COUNT : 1;
             int rowCount = 0;
             int keyCount = 0;
             int endIndex = startIndex;
@@ -113,7 +134,7 @@ final class ChangeReplayer {
                 byte operation = operations[endIndex++];
                 rowCount += Operation.countRows(operation);
                 keyCount += Operation.countKeys(operation);
-                if (activeGroup == null && rowCount > 0) {
+                if (activeGroup == null && rowCount > 0 && !isLost) {
                     activeGroup = table.getActiveGroup();
                     capacity = activeGroup.getEndRowId() - sliceFirstRowId;
                 }

@@ -237,6 +237,24 @@ public final class TableStore {
         sealBuffer();
         recentKeys.close();
         appendEpoch(new TableEpoch(timestamp, getNextRowId(), loading, false));
+        context.snapshots().getCorruptions().remove(id);
+    }
+
+    /**
+     * Gives up all rows because of {@code corruption}, so that the source's other tables can continue. Until the table
+     * is truncated it stores no changes: without the earlier rows they would be wrong, and other replicas adopt files.
+     */
+    public void loseRows(String corruption) {
+        context.snapshots().getCorruptions().put(id, corruption);
+        sealBuffer();
+        recentKeys.close();
+        skipRows(0, getCurrentEpoch().loading());
+    }
+
+    /** Consumes the row ids of changes to a lost table, which keeps later ids equal on all replicas. */
+    void skipRows(int rowCount, boolean loading) {
+        timeline.setNextRowId(getNextRowId() + rowCount);
+        setEpochs(List.of(TableEpoch.createLost(getNextRowId(), loading)));
     }
 
     void changeState(long timestamp, boolean loading, boolean missingData) {
@@ -269,6 +287,7 @@ public final class TableStore {
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
         isClosed = true;
+        context.snapshots().getCorruptions().remove(id);
         sourceFileBytes.addAndGet(-sumFileBytes(getGroups()));
         sealBuffer();
         recentKeys.close();

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.replay;
 
+import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.log.raft.RaftGroup;
 import java.util.concurrent.TimeUnit;
 
@@ -26,7 +27,8 @@ final class CheckpointSchedule {
         previousMicros = environment.clock().getMicros() - environment.random().nextLong(intervalMicros);
     }
 
-    boolean isDue() {
+    /** While {@code awaitsRepair}, a checkpoint would drop a table for good, so only a full log justifies one. */
+    boolean isDue(boolean awaitsRepair) {
         long nowMicros = environment.clock().getMicros();
         if (checkpointCount != committed.getCheckpointCount()) {
             checkpointCount = committed.getCheckpointCount();
@@ -36,7 +38,10 @@ final class CheckpointSchedule {
         long ageMicros = nowMicros - previousMicros;
         return nowMicros >= earliestMicros
                 && committed.hasChangesAfterCheckpoint()
-                && (ageMicros >= intervalMicros || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+                // A log without a watermark may be the successor of a lost one, whose checkpoint must not be replaced.
+                && committed.getState().progress().watermarkMicros() != SourceWatermark.NO_WATERMARK
+                && ((ageMicros >= intervalMicros && !awaitsRepair)
+                        || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
     }
 
     void postpone() {

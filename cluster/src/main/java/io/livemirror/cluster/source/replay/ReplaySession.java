@@ -6,12 +6,14 @@ import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.ingest.LogTail;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.raft.EntryReader;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -96,7 +98,7 @@ public final class ReplaySession {
         feedEntries(tail, Math.min(prefetchedIndex, committed.getBoundaryIndex()));
         if (clock.getMicros() >= nextTickMicros) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
-            replayer.tick(horizonMicros, schedule.isDue() && uploadTerm > 0);
+            replayer.tick(horizonMicros, schedule.isDue(awaitsRepair()) && uploadTerm > 0);
         }
     }
 
@@ -112,6 +114,14 @@ public final class ReplaySession {
 
     public @Nullable Exception getFailure() {
         return failure;
+    }
+
+    /** Returns the error of a corrupt object that has ended this session or made a table unreadable, or null. */
+    public @Nullable String findCorruption() {
+        if (failure instanceof LivemirrorException error && error.isCorruption()) {
+            return error.getMessage();
+        }
+        return store == null ? null : store.findCorruption();
     }
 
     public @Nullable String getCheckpointError() {
@@ -143,6 +153,11 @@ public final class ReplaySession {
     /** Closes the store, and then runs {@code continuation} on a thread that may block. */
     public void close(Runnable continuation) {
         replayer.close(continuation);
+    }
+
+    private boolean awaitsRepair() {
+        String corruption = findCorruption();
+        return corruption != null && ObjectName.findName(corruption) != null;
     }
 
     private void updateUploader(@Nullable LogTail tail) {

@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.replay;
 
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.log.loop.SerialExecutor;
@@ -39,7 +40,7 @@ final class Replayer implements StoreListener {
     private volatile boolean isLive;
     private boolean closed;
     private long appliedIndex;
-    private boolean insideTransaction;
+    private SourceState appliedState = SourceState.INITIAL;
     private boolean checkpointDue;
 
     /** The cut of the checkpoint that is being written or committed, or -1. */
@@ -139,6 +140,11 @@ final class Replayer implements StoreListener {
     }
 
     @Override
+    public byte[] describeLogPosition() {
+        return SourceEntryCodec.encodeSnapshot(new SourceSnapshot(appliedState, null));
+    }
+
+    @Override
     public void onCheckpointWritten(long uploadTerm, String checkpointName) {
         if (checkpointCutIndex >= 0) {
             SourceEntry entry = new SourceEntry.Checkpoint(checkpointCutIndex, checkpointName);
@@ -174,7 +180,10 @@ final class Replayer implements StoreListener {
         if (!queuedWork.isEmpty() && !openStore.isOverloaded()) {
             applyWork(openStore, queuedWork.remove());
         }
-        if (checkpointDue && checkpointCutIndex < 0 && !insideTransaction && openStore.startCheckpoint()) {
+        if (checkpointDue
+                && checkpointCutIndex < 0
+                && !appliedState.insideTransaction()
+                && openStore.startCheckpoint()) {
             checkpointCutIndex = appliedIndex;
         }
         if (openStore.doWork() || (!queuedWork.isEmpty() && !openStore.isOverloaded())) {
@@ -193,7 +202,7 @@ final class Replayer implements StoreListener {
         openStore.advanceWatermark(
                 state.finished() ? Long.MAX_VALUE : state.progress().watermarkMicros());
         appliedIndex = work.lastIndex();
-        insideTransaction = state.insideTransaction();
+        appliedState = state;
         report(() -> listener.onApplied(work));
     }
 

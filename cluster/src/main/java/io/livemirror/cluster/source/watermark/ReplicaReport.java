@@ -20,6 +20,9 @@ public record ReplicaReport(
         boolean hasSender,
         long anomalyCount,
         @Nullable String error) {
+    /** Starts an {@code error} that a corrupt object causes. */
+    public static final String CORRUPTION_PREFIX = "corrupt object: ";
+
     /** Returns the highest timestamp that can be pinned. */
     long getPinnableMicros() {
         return finished ? SourceWatermark.FINISHED_WATERMARK : progress.watermarkMicros();

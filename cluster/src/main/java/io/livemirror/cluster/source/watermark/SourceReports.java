@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of each reachable member of one source. {@link WatermarkTable}'s lock guards it. */
@@ -48,6 +50,16 @@ final class SourceReports {
     @Nullable
     ReplicaReport getHighestServing() {
         return highestServing;
+    }
+
+    /** Returns the corruption that keeps a replica from serving, if no other one serves. */
+    Optional<String> findCorruption() {
+        return reports.values().stream().anyMatch(ReplicaReport::serving)
+                ? Optional.empty()
+                : reports.values().stream()
+                        .flatMap(report -> Stream.ofNullable(report.error()))
+                        .filter(error -> error.startsWith(ReplicaReport.CORRUPTION_PREFIX))
+                        .findFirst();
     }
 
     boolean isServedBy(int nodeId) {

@@ -8,6 +8,7 @@ import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -90,6 +91,12 @@ public final class WatermarkTable implements ClusterWatermarks {
                 .filter(filter)
                 .map(source -> source.computeStatus(current))
                 .toList());
+    }
+
+    @Override
+    public @Nullable String findCorruption(int sourceId) {
+        return computeLocked(() -> Optional.ofNullable(sources.get(sourceId)).flatMap(SourceReports::findCorruption))
+                .orElse(null);
     }
 
     /** Keeps this node subscribed for a while. */

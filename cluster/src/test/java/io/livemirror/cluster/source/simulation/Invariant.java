@@ -12,6 +12,8 @@ enum Invariant {
     CONFIRMED_MEMBER_HAS_CAUGHT_UP,
     /** A checkpoint is committed only while the store that wrote it is the latest uploader. */
     CHECKPOINT_HAS_LATEST_UPLOAD_TERM,
+    /** A source can continue from a checkpoint alone, because none is cut inside a transaction. */
+    CHECKPOINT_IS_AT_A_TRANSACTION_BOUNDARY,
     /** An acknowledged sequence is never lost, and a replica that has restarted answers only once it has it. */
     SAVED_DATA_SURVIVES,
     /** A saved watermark never passes a transaction that is not saved. */

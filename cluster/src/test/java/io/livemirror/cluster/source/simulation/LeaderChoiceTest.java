@@ -2,6 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +71,38 @@ class LeaderChoiceTest {
         scheduler.runFor(300 * Scheduler.MILLISECOND);
         assertThat(countPreferredLeaderships()).isEqualTo(1);
         cluster.checkConvergence();
+    }
+
+    @Test
+    void stoppingLeaderPrefersAWarmNodeToOneThatHasJustRestarted() {
+        int sourceId = cluster.senders.getFirst().sourceId;
+        cluster.updateCatalog(editor -> {
+            SourceDefinition source = editor.getCatalog().sources().get(sourceId);
+            List<Integer> nodeIds = List.of(1, 2, 3);
+            editor.putSource(
+                    source.withPlacement(new Placement(source.placement().initialNodeIds(), nodeIds, nodeIds, 1)));
+        });
+        scheduler.runFor(7 * Scheduler.SECOND);
+        cluster.getNode(2).kill();
+        cluster.getNode(2).maximumReplayNanos = 200 * Scheduler.MILLISECOND;
+        cluster.getNode(2).start();
+        cluster.waitUntil("the restarted node is ready", cluster.getNode(2)::isReady);
+        scheduler.runFor(2 * Scheduler.SECOND);
+
+        preferred.beginStopping();
+        scheduler.runFor(Scheduler.SECOND);
+
+        assertThat(cluster.findLeader(sourceId).id).isEqualTo(3);
+    }
+
+    @Test
+    void delayOfAnIdleNodeExpires() {
+        preferred.maximumWriteNanos = SLOW_WRITE_NANOS;
+        cluster.waitUntil("the slow node leads nothing", () -> countPreferredLeaderships() == 0);
+        cluster.senders.forEach(sender -> cluster.finishSource(sender.sourceId));
+        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+        cluster.senders.forEach(SimulatedSender::stop);
+        cluster.waitUntil("the leaderships return", cluster::isSettled);
     }
 
     private long measureDemotionSeconds() {

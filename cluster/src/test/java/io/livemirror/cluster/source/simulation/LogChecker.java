@@ -2,12 +2,15 @@ package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks the Raft invariants after every cycle of every node. */
@@ -24,6 +27,8 @@ final class LogChecker {
         final Map<RaftGroup, Long> commitIndexesAtStart = new HashMap<>();
         long commitIndex;
         long uploadTerm;
+        SourceState state = SourceState.INITIAL;
+        final Set<Long> indexesInsideTransactions = new HashSet<>();
     }
 
     LogChecker(Scheduler scheduler) {
@@ -86,17 +91,23 @@ final class LogChecker {
                     () -> "nodeId=%d groupId=%d index=%d".formatted(nodeId, group.getGroupId(), entryIndex));
             if (index > record.commitIndex) {
                 record.commitIndex = index;
-                checkUploadTerm(SourceEntryCodec.findEntry(log, index), record);
+                checkCheckpoint(SourceEntryCodec.findEntry(log, index), record);
             }
         }
     }
 
-    private static void checkUploadTerm(SourceEntry entry, GroupRecord record) {
+    private static void checkCheckpoint(SourceEntry entry, GroupRecord record) {
+        record.state = entry == null ? record.state : record.state.apply(entry);
+        if (record.state.insideTransaction()) {
+            record.indexesInsideTransactions.add(record.commitIndex);
+        }
         if (entry instanceof SourceEntry.AssignUploader) {
             record.uploadTerm = record.commitIndex;
         } else if (entry instanceof SourceEntry.Checkpoint checkpoint) {
             Invariant.CHECKPOINT_HAS_LATEST_UPLOAD_TERM.check(
                     checkpoint.cutIndex() >= record.uploadTerm, () -> checkpoint + " uploadTerm=" + record.uploadTerm);
+            Invariant.CHECKPOINT_IS_AT_A_TRANSACTION_BOUNDARY.check(
+                    !record.indexesInsideTransactions.contains(checkpoint.cutIndex()), checkpoint::toString);
         }
     }
 }

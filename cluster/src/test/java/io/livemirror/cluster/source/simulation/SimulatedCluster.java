@@ -42,6 +42,9 @@ final class SimulatedCluster implements AutoCloseable {
     /** False once a process has started with a wrong wall clock: ages cannot be measured across that restart. */
     boolean checksLag = true;
 
+    /** Whether a test has corrupted an object, so that a replica may refuse a table. */
+    boolean hasCorruptObject;
+
     long sendIntervalNanos = 40 * Scheduler.MILLISECOND;
 
     private final CatalogService catalogs;

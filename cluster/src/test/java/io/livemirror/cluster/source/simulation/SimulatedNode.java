@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.time.Clock;
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -11,6 +12,9 @@ final class SimulatedNode implements Clock {
     static final long HEALTHY_LATENCY_NANOS = Scheduler.MILLISECOND;
 
     final int id;
+    /** The objects that this node reads from its own copy. */
+    final MemoryObjectStore objectCache = new MemoryObjectStore();
+
     SimulatedDisk disk;
     long wallOffsetMicros;
     long maximumWriteNanos = HEALTHY_LATENCY_NANOS;

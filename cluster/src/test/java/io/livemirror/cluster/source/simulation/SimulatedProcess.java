@@ -10,7 +10,9 @@ import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.engine.LocalStorageEngine;
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +34,7 @@ final class SimulatedProcess {
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final CatalogService catalogs;
-    private final StorageEngine engine;
+    final StorageEngine engine;
     private final List<SourceStore> openedStores = new ArrayList<>();
     private final Queue<Runnable> logTasks = new ArrayDeque<>();
     private final List<Runnable> pausedTasks = new ArrayList<>();
@@ -52,7 +54,7 @@ final class SimulatedProcess {
         engine = new LocalStorageEngine(
                 new StorageConfiguration(Path.of("spill"), 256 << 20, 16, 64, 32, Duration.ofMillis(200), 16),
                 node.disk,
-                cluster.objectStore,
+                new CachingObjectStore(cluster.objectStore, node.objectCache),
                 node,
                 task -> {
                     storageTasks.add(task);
@@ -168,6 +170,16 @@ final class SimulatedProcess {
             node.restoreCount += checkpointName == null ? 0 : 1;
             openedStores.add(store);
             return store;
+        }
+
+        @Override
+        public StoredCheckpoint findNewestCheckpoint(int sourceId) throws IOException {
+            return engine.findNewestCheckpoint(sourceId);
+        }
+
+        @Override
+        public boolean repairObject(int sourceId, ObjectName name) throws IOException {
+            return engine.repairObject(sourceId, name);
         }
 
         @Override

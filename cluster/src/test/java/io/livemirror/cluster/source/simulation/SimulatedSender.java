@@ -30,6 +30,7 @@ final class SimulatedSender {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private Connection connection;
+    private boolean stopped;
 
     SimulatedSender(SimulatedCluster cluster, int sourceId) {
         this.cluster = cluster;
@@ -41,9 +42,26 @@ final class SimulatedSender {
     }
 
     void onNodeStopped(int nodeId, boolean closesConnections) {
-        if (closesConnections && connection.node.id == nodeId) {
+        if (closesConnections && !stopped && connection.node.id == nodeId) {
             connect(0);
         }
+    }
+
+    /** Sends nothing until {@link #reconnect}. */
+    void stop() {
+        stopped = true;
+        connection = new Connection(connection.node);
+    }
+
+    /** Accepts that saved transactions are lost. */
+    void forgetAcknowledgements() {
+        savedSequence = 0;
+        savedWatermarkMicros = Long.MIN_VALUE;
+    }
+
+    void reconnect() {
+        stopped = false;
+        connect(0);
     }
 
     /** Runs the cluster for up to 3 s, and returns whether it saves new transactions. */
@@ -53,6 +71,9 @@ final class SimulatedSender {
     }
 
     private void generate() {
+        if (stopped) {
+            return;
+        }
         if (connection.process != null && connection.process.isResponsive()) {
             // The ingest listener sends keep-alive messages.
             connection.contactNanos = scheduler.getNowNanos();

@@ -99,6 +99,9 @@ final class SnapshotChecker {
     }
 
     private void checkPin(SnapshotPin pin, SimulatedSender sender) {
+        if (cluster.hasCorruptObject && pin.findCorruption(cluster.getSchema().id()) != null) {
+            return;
+        }
         long sequence = sender.history.findSequenceAt(pin.getTimestamp());
         Map<Long, Long> expectedRows = sender.history.getRowsAfter(sequence);
         List<Map.Entry<Long, Long>> rows = readRows(pin);
