@@ -31,6 +31,10 @@ final class Ballot {
         this.preVote = preVote;
         this.voterIds = voterIds;
         unanimityIds = new HashSet<>(voterIds);
+        addMembers(memberIds);
+    }
+
+    void addMembers(List<Integer> memberIds) {
         unanimityIds.addAll(memberIds);
     }
 

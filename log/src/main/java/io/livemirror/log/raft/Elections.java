@@ -51,6 +51,18 @@ final class Elections {
         return node.getNowNanos() - leaderContactNanos > 2 * node.getOptions().getHeartbeatNanos();
     }
 
+    /**
+     * A new placement often causes a transfer and reaches the successor during its election, which must then go on. A
+     * PreVote ballot is reused for later rounds, so it would keep waiting for members that have left.
+     */
+    void onTargetChanged(TargetMembership target) {
+        if (ballot != null && !ballot.preVote) {
+            ballot.addMembers(target.memberIds());
+        } else {
+            discardBallot();
+        }
+    }
+
     void discardBallot() {
         ballot = null;
     }

@@ -58,7 +58,7 @@ public final class RaftGroup {
 
     public void setTarget(TargetMembership newTarget) {
         if (!newTarget.equals(target)) {
-            elections.discardBallot();
+            elections.onTargetChanged(newTarget);
         }
         target = newTarget;
         if (leadership != null) {

@@ -2,6 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.raft.TargetMembership;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +72,18 @@ class FailoverTest {
 
         assertThat(measureMaximumLagMillis()).isLessThan(50);
         assertThat(leader.process.sourceNode.hasTransferableLeadership()).isFalse();
+    }
+
+    @Test
+    void successorThatLoadsANewPlacementDuringItsElectionStillWins() {
+        RaftGroup successor = servingFollower.findGroup(sender.sourceId);
+        long term = successor.getTerm();
+        leader.beginStopping();
+        cluster.waitUntil("the successor campaigns", () -> successor.getTerm() > term);
+        assertThat(successor.isLeader()).isFalse();
+        successor.setTarget(new TargetMembership(List.of(1, 2, 3), List.of(2, 3), List.of(2, 3)));
+
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
     }
 
     @Test
