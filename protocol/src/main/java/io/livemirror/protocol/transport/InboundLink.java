@@ -1,5 +1,8 @@
 package io.livemirror.protocol.transport;
 
+import jdk.net.ExtendedSocketOptions;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.ChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -18,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class InboundLink extends ByteToMessageDecoder {
     private static final Logger LOGGER = LoggerFactory.getLogger(InboundLink.class);
     private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 500;
+    private static final ChannelOption<Boolean> QUICK_ACKNOWLEDGEMENTS = NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK);
 
     private final PeerSettings settings;
     private final Function<Channel, MessageReceiver> receivers;
@@ -74,6 +78,9 @@ final class InboundLink extends ByteToMessageDecoder {
             return;
         }
         isAcknowledgementScheduled = true;
+        // No data flows back that could carry TCP's acknowledgements, so Linux would send one packet for each message.
+        // It leaves the delayed mode by itself, which is why this is repeated.
+        if (context.channel().isOpen()) { context.channel().config().setOption(QUICK_ACKNOWLEDGEMENTS, false); }
         var _ = context.executor()
                 .schedule(
                         () -> {

@@ -23,6 +23,16 @@ public record ReplicaReport(
     /** Starts an {@code error} that a corrupt object causes. */
     public static final String CORRUPTION_PREFIX = "corrupt object: ";
 
+    /**
+     * Returns whether subscribers need this report at once. What a serving replica has saved can wait for the report
+     * that it has been applied, or for the next poll.
+     */
+    boolean isUrgentAfter(ReplicaReport previous) {
+        return !serving
+                || !previous.equals(new ReplicaReport(
+                        sourceId, leaderNodeId, serving, finished, progress, previous.savedSequence, previous.savedWatermarkMicros, hasSender, anomalyCount, error));
+    }
+
     /** Returns the highest timestamp that can be pinned. */
     long getPinnableMicros() {
         return finished ? SourceWatermark.FINISHED_WATERMARK : progress.watermarkMicros();

@@ -28,7 +28,7 @@ public final class WatermarkExchange {
     private static final long COORDINATOR_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
     /** The pause after sending changes grows with the subscribers, which bounds a node's rate of messages. */
-    private static final long PAUSE_MICROS_PER_SUBSCRIBER = 250;
+    private static final long PAUSE_MICROS_PER_SUBSCRIBER = 400;
 
     private final Transport transport;
     private final SteadyClock clock;
@@ -93,9 +93,12 @@ public final class WatermarkExchange {
     }
 
     public void putReport(ReplicaReport report) {
-        if (!report.equals(reports.put(report.sourceId(), report))) {
-            unsentReports.put(report.sourceId(), report);
+        ReplicaReport previous = reports.put(report.sourceId(), report);
+        if (!report.equals(previous)) {
             unpublishedReports.add(report);
+            if (previous == null || report.isUrgentAfter(previous) || unsentReports.containsKey(report.sourceId())) {
+                unsentReports.put(report.sourceId(), report);
+            }
         }
     }
 
