@@ -1,5 +1,8 @@
 package io.livemirror.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import io.netty.channel.EventLoop;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -26,13 +29,16 @@ public final class IngestClient implements AutoCloseable {
     private final ClientOptions options;
     private final Connector connector;
     private final EventLoopGroup eventLoops;
+    private final List<EventLoop> senderLoops = new ArrayList<>();
+    private final AtomicInteger senderCount = new AtomicInteger();
     private volatile boolean hasReachedCluster;
 
     public IngestClient(ClientOptions options) {
         this.options = options;
         connector = new Connector(options);
         eventLoops = EventLoops.create(
-                "ingest-client", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+                "ingest-client", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+        eventLoops.forEach(executor -> senderLoops.add((EventLoop) executor));
     }
 
     /** Creates a client with the default options. */
@@ -66,7 +72,7 @@ public final class IngestClient implements AutoCloseable {
 
     public SourceWriter openSource(String sourceName, ProgressListener listener) {
         fetchDescription(sourceName);
-        SourceSender sender = new SourceSender(sourceName, options, connector, eventLoops.next(), listener);
+        SourceSender sender = new SourceSender(sourceName, options, connector, selectSenderLoop(), listener);
         sender.open();
         return new SourceWriter(sender);
     }
@@ -104,6 +110,11 @@ public final class IngestClient implements AutoCloseable {
             }
             LockSupport.parkNanos(RETRY_DELAY.toNanos());
         }
+    }
+
+    /** Has its own counter, because requests for descriptions also advance that of the group. */
+    private EventLoop selectSenderLoop() {
+        return senderLoops.get(Math.floorMod(senderCount.getAndIncrement(), senderLoops.size()));
     }
 
     private @Nullable IngestMessage sendRequest(String server, @Nullable String sourceName, Set<String> causes) {

@@ -1,5 +1,8 @@
 package io.livemirror.client;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,7 +58,19 @@ class SourceSenderTest {
         assertThatThrownBy(() -> sendHeartbeat(true)).hasMessageContaining("taken over");
     }
 
-    private boolean sendHeartbeat(boolean reportsTakeover) {
+    @Test
+    void writersUseAllNetworkThreads() {
+        assumeTrue(Runtime.getRuntime().availableProcessors() >= 4, "the client has one network thread");
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        try (IngestClient client = IngestClient.connect(List.of(startServer(false)))) {
+            for (int index = 0; index < 4; index++) {
+                client.openSource("shard_" + index, (_, _) -> threads.add(Thread.currentThread()));
+            }
+        }
+        assertThat(threads).hasSize(Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    }
+
+    private String startServer(boolean reportsTakeover) {
         InetSocketAddress address = (InetSocketAddress) new ServerBootstrap()
                 .group(eventLoop)
                 .channel(NioServerSocketChannel.class)
@@ -69,7 +84,11 @@ class SourceSenderTest {
                 .syncUninterruptibly()
                 .channel()
                 .localAddress();
-        try (IngestClient client = IngestClient.connect(List.of("127.0.0.1:" + address.getPort()));
+        return "127.0.0.1:" + address.getPort();
+    }
+
+    private boolean sendHeartbeat(boolean reportsTakeover) {
+        try (IngestClient client = IngestClient.connect(List.of(startServer(reportsTakeover)));
                 SourceWriter writer = client.openSource("shard")) {
             writer.heartbeat(1);
             return writer.awaitSaved(TIMEOUT);
