@@ -1,8 +1,5 @@
 package io.livemirror.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
-import io.netty.channel.EventLoop;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -11,12 +8,15 @@ import io.livemirror.protocol.ingest.IngestMessage.Description;
 import io.livemirror.protocol.ingest.IngestMessage.Failure;
 import io.livemirror.protocol.transport.EventLoops;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 

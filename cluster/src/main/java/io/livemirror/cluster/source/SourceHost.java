@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.thread.TimeSlice;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.scheduler.ThreadPriority;
 import io.livemirror.log.loop.BatchingPool;
@@ -79,6 +80,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         transport.assignChannel(Channel.LOG, loop.getPoller());
         transport.assignChannel(Channel.CONTROL, loop.getPoller());
         writeExecutor = createPool("log-write-", 1, onFailure);
+        writeExecutor.execute(TimeSlice.FORWARDING::applyToCurrentThread);
         readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
         restoreExecutor = createLowPriorityPool(
                 "restore-", Math.max(MIN_RESTORE_THREAD_COUNT, options.replayThreadCount()), onFailure);

@@ -24,14 +24,23 @@ public final class ThreadPriority {
 
     /** Lowers the priority of the calling platform thread for the rest of its life. It has no effect outside Linux. */
     public static void lowerCurrentThread() {
+        setNiceValue(NICE_VALUE);
+    }
+
+    /** Lowers the priority of the calling thread to between that of replay and that of long queries. */
+    public static void lowerCurrentThreadByHalf() {
+        setNiceValue(NICE_VALUE / 2);
+    }
+
+    private static void setNiceValue(int niceValue) {
         if (SET_PRIORITY == null) {
             return;
         }
         try {
             // The call fails only if the process already has a lower priority.
-            int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE);
+            int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, CALLING_THREAD, niceValue);
         } catch (Throwable e) {
-            LoggerFactory.getLogger(ThreadPriority.class).warn("setpriority failed for nice={}", NICE_VALUE, e);
+            LoggerFactory.getLogger(ThreadPriority.class).warn("setpriority failed for nice={}", niceValue, e);
         }
     }
 

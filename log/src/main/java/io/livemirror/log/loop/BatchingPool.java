@@ -1,5 +1,6 @@
 package io.livemirror.log.loop;
 
+import io.livemirror.core.thread.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -95,7 +96,7 @@ public final class BatchingPool implements Executor, AutoCloseable {
         private final AtomicBoolean idle = new AtomicBoolean();
 
         Worker(ThreadFactory threadFactory) {
-            thread = threadFactory.newThread(this::runTasks);
+            thread = threadFactory.newThread(TimeSlice.PROCESSING.wrapThreadBody(this::runTasks));
         }
 
         /** Returns false if the thread is already awake. */

@@ -1,5 +1,6 @@
 package io.livemirror.log.loop;
 
+import io.livemirror.core.thread.TimeSlice;
 import io.livemirror.protocol.transport.ChannelPoller;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -74,6 +75,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
 
     private void runCycles(LongSupplier cycle) {
+        TimeSlice.FORWARDING.applyToCurrentThread();
         poller.bindToCurrentThread();
         try {
             while (!closed) {

@@ -1,5 +1,6 @@
 package io.livemirror.protocol.transport;
 
+import io.livemirror.core.thread.TimeSlice;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -13,6 +14,13 @@ public final class EventLoops {
     public static EventLoopGroup create(String threadName, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+    }
+
+    /** Creates a group whose threads preempt a node's other work. The client library avoids it, as it needs native access. */
+    public static EventLoopGroup createForNode(String threadName, int threadCount) {
+        EventLoopGroup group = create(threadName, threadCount);
+        group.forEach(eventLoop -> eventLoop.execute(TimeSlice.FORWARDING::applyToCurrentThread));
+        return group;
     }
 
     /** Closes the group's connections and waits for its threads. */

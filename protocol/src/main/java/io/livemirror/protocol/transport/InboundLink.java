@@ -1,11 +1,10 @@
 package io.livemirror.protocol.transport;
 
-import jdk.net.ExtendedSocketOptions;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.ChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
 import java.net.SocketException;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 final class InboundLink extends ByteToMessageDecoder {
     private static final Logger LOGGER = LoggerFactory.getLogger(InboundLink.class);
     private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 500;
-    private static final ChannelOption<Boolean> QUICK_ACKNOWLEDGEMENTS = NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK);
+    private static final ChannelOption<Boolean> QUICK_ACKNOWLEDGEMENTS =
+            NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK);
 
     private final PeerSettings settings;
     private final Function<Channel, MessageReceiver> receivers;
@@ -80,7 +81,9 @@ final class InboundLink extends ByteToMessageDecoder {
         isAcknowledgementScheduled = true;
         // No data flows back that could carry TCP's acknowledgements, so Linux would send one packet for each message.
         // It leaves the delayed mode by itself, which is why this is repeated.
-        if (context.channel().isOpen()) { context.channel().config().setOption(QUICK_ACKNOWLEDGEMENTS, false); }
+        if (context.channel().isOpen()) {
+            context.channel().config().setOption(QUICK_ACKNOWLEDGEMENTS, false);
+        }
         var _ = context.executor()
                 .schedule(
                         () -> {

@@ -21,7 +21,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     public TcpTransport(PeerSettings settings, int threadCount) throws IOException {
         this.settings = settings;
-        eventLoops = EventLoops.create("peer-network", threadCount);
+        eventLoops = EventLoops.createForNode("peer-network", threadCount);
         try {
             Listeners.listen(
                     eventLoops,

@@ -24,7 +24,7 @@ public final class IngestServer implements AutoCloseable {
             Authenticator authenticator,
             IngestService ingestService)
             throws IOException {
-        eventLoops = EventLoops.create("ingest", threadCount);
+        eventLoops = EventLoops.createForNode("ingest", threadCount);
         Listeners.listen(eventLoops, address, tls, socket -> {
             IngestCodec codec = IngestCodec.createForServer();
             socket.pipeline()

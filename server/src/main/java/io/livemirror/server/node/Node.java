@@ -15,6 +15,7 @@ import io.livemirror.connector.postgres.PostgresConnector;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
+import io.livemirror.execution.scheduler.ThreadPriority;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.objectstore.ObjectStoreCheck;
@@ -46,6 +47,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -186,10 +188,14 @@ final class Node {
     }
 
     private StorageEngine openStorage(DataDirectory directory, ObjectStore objectStore) throws IOException {
+        ThreadFactory factory = Thread.ofPlatform().name("storage-", 0).daemon().factory();
         // Half of these threads wait for the object store at any time.
         ThreadPoolExecutor background = (ThreadPoolExecutor) Executors.newFixedThreadPool(
                 Math.clamp(coreCount, 4, 16),
-                Thread.ofPlatform().name("storage-", 0).daemon().factory());
+                worker -> factory.newThread(() -> {
+                    ThreadPriority.lowerCurrentThreadByHalf();
+                    worker.run();
+                }));
         // A thread that started on demand could inherit the low priority of a replica that is catching up.
         background.prestartAllCoreThreads();
         return new LocalStorageEngine(

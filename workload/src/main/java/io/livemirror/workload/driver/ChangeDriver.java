@@ -1,5 +1,6 @@
 package io.livemirror.workload.driver;
 
+import io.livemirror.core.thread.TimeSlice;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
@@ -84,7 +85,7 @@ public final class ChangeDriver implements AutoCloseable {
             threads.add(Thread.ofPlatform()
                     .name("generator-" + index)
                     .daemon()
-                    .start(() -> runTicks(schedule, feedIndexes, startMicros)));
+                    .start(TimeSlice.PROCESSING.wrapThreadBody(() -> runTicks(schedule, feedIndexes, startMicros))));
         }
     }
 

@@ -30,7 +30,16 @@ public record ReplicaReport(
     boolean isUrgentAfter(ReplicaReport previous) {
         return !serving
                 || !previous.equals(new ReplicaReport(
-                        sourceId, leaderNodeId, serving, finished, progress, previous.savedSequence, previous.savedWatermarkMicros, hasSender, anomalyCount, error));
+                        sourceId,
+                        leaderNodeId,
+                        serving,
+                        finished,
+                        progress,
+                        previous.savedSequence,
+                        previous.savedWatermarkMicros,
+                        hasSender,
+                        anomalyCount,
+                        error));
     }
 
     /** Returns the highest timestamp that can be pinned. */
