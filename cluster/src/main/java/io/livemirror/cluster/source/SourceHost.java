@@ -169,7 +169,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         CompletableFuture<Boolean> result = call(() -> {
             RaftGroup group = node.findGroup(sourceId);
             return group != null && group.isMember()
-                    ? group.forceLeadership()
+                    ? group.getRecovery().forceLeadership()
                     : CompletableFuture.completedFuture(false);
         });
         if (!waitForResult(result)) {

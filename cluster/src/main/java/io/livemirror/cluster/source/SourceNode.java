@@ -192,9 +192,10 @@ public final class SourceNode implements IngestService, ServingStores {
             return false;
         }
         // An upload term is the index of an entry, and the names of objects must stay unique.
-        group.restartFromSnapshot(
-                checkpoint.highestUploadTerm(),
-                SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cut, checkpoint.name())));
+        group.getRecovery()
+                .restartFromSnapshot(
+                        checkpoint.highestUploadTerm(),
+                        SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cut, checkpoint.name())));
         return true;
     }
 

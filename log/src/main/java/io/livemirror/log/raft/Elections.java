@@ -83,11 +83,11 @@ final class Elections {
         } else {
             ballot = null;
             completeForcedElection(true);
-            group.leadNewEpoch();
+            group.getRecovery().leadNextEpoch();
         }
     }
 
-    /** See {@link RaftGroup#forceLeadership}. */
+    /** See {@link GroupRecovery#forceLeadership}. */
     void forceElection(CompletableFuture<Boolean> result) {
         completeForcedElection(false);
         forcedElection = result;

@@ -3,7 +3,6 @@ package io.livemirror.log.raft;
 import io.livemirror.log.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * listener, which may append entries, and sends its messages.
  */
 public final class RaftGroup {
-    /** The high bits of a term count forced elections. */
-    private static final int EPOCH_SHIFT = 32;
-
     private final int groupId;
     private final ReplicatedLog node;
     private final GroupLog log;
@@ -191,31 +187,8 @@ public final class RaftGroup {
         log.compact(index, snapshotData);
     }
 
-    /**
-     * Makes this member the only voter and the leader, for an operator who has lost a quorum. Entries that only the
-     * unreachable members hold are lost. The result is false if a reachable member has a leader or a longer log.
-     */
-    public CompletableFuture<Boolean> forceLeadership() {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        if (getLeaderId() != 0 && leadership == null) {
-            result.complete(false);
-        } else {
-            resign();
-            elections.forceElection(result);
-        }
-        return result;
-    }
-
-    /**
-     * Replaces the log with a snapshot at an index above {@code usedIndex}, and leads from there as the only voter. The
-     * other members discard their logs. It is for an operator who has lost all copies of the log.
-     */
-    public void restartFromSnapshot(long usedIndex, byte[] snapshotData) {
-        resign();
-        commitIndex = Math.max(usedIndex, log.getLastIndex()) + 1;
-        log.install(new Snapshot(commitIndex, computeNextEpochTerm(), List.of(node.getNodeId()), snapshotData));
-        elections.discardBallot();
-        leadNewEpoch();
+    public GroupRecovery getRecovery() {
+        return new GroupRecovery(this, elections, node.getNodeId());
     }
 
     @Override
@@ -328,22 +301,18 @@ public final class RaftGroup {
         resign();
         forgetLeader();
         following = null;
-        boolean entersEpoch = term >>> EPOCH_SHIFT > getTerm() >>> EPOCH_SHIFT;
+        boolean entersEpoch = GroupRecovery.computeEpochTerm(term) > getTerm();
         log.setTerm(term, votes);
         elections.discardBallot();
         if (entersEpoch) {
             // A forced leader may lack entries that this member has committed.
-            discardLog(term >>> EPOCH_SHIFT << EPOCH_SHIFT, 0);
+            discardLog(GroupRecovery.computeEpochTerm(term), 0);
         }
-    }
-
-    void leadNewEpoch() {
-        log.setTerm(computeNextEpochTerm(), true);
-        becomeLeader(List.of(node.getNodeId()));
     }
 
     void becomeLeader(List<Integer> voterIds) {
         confirmed = true;
+        commitIndex = Math.max(commitIndex, log.getSnapshot().index());
         following = null;
         leadership = new Leadership(this, node, log, voterIds);
         markChanged();
@@ -378,11 +347,7 @@ public final class RaftGroup {
         return applicationState.flags | node.computeFlags() | (confirmed ? MemberFlags.CONFIRMED : 0);
     }
 
-    private long computeNextEpochTerm() {
-        return ((getTerm() >>> EPOCH_SHIFT) + 1) << EPOCH_SHIFT;
-    }
-
-    private void resign() {
+    void resign() {
         if (leadership != null) {
             leadership = null;
             elections.onLeaderContact();

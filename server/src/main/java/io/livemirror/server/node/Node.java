@@ -71,6 +71,8 @@ final class Node {
     private final int networkThreadCount = Math.clamp(coreCount / 4, 1, 4);
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
 
+    private volatile boolean acceptsSql;
+
     private Node(NodeConfig config) {
         this.config = config;
         memory = MemoryLayout.divide(config.memoryBytes());
@@ -142,6 +144,7 @@ final class Node {
                         config.createListenAddress(config.node().sqlPort()),
                         createTls(SecurityDirectory::createJdkListenerTls),
                         security != null)));
+        acceptsSql = true;
         // Stops first, while the ingest port can still redirect senders to the new leaders.
         addService(host::transferLeaderships);
     }
@@ -223,7 +226,7 @@ final class Node {
                 node.host(),
                 new HttpRoutes(
                         authenticator,
-                        host::isReady,
+                        () -> acceptsSql && host.isReady(),
                         metrics::scrape,
                         sql,
                         new Administration(catalogs, host::recoverSource, host::restoreSource))));

@@ -21,11 +21,12 @@ public final class NodeMain {
     public static void main(String[] arguments) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltAfter(error));
         stopWithOwner();
-        Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::collapseHeap);
         try {
             NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));
             Node node = Node.start(config, NodeMain::haltAfter);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+            // Not earlier, because a collapse blocks the mapping of files, of which a restore maps thousands.
+            Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::collapseHeap);
             LOGGER.info(
                     "Node {} {} {}",
                     config.node().id(),

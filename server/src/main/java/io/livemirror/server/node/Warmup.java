@@ -52,8 +52,8 @@ final class Warmup {
     }
 
     /**
-     * Runs one distributed query, which also connects to the other nodes, and waits for the scan kernels. Returns at once in a cluster without data,
-     * where no client is waiting for a fast answer.
+     * Runs one distributed query, which also connects to the other nodes, and waits for the scan kernels. Returns at once
+     * in a cluster without data, where no client is waiting for a fast answer.
      */
     void finish() {
         if (catalog.sources().isEmpty() || catalog.tables().isEmpty()) {

@@ -250,7 +250,8 @@ class FailoverTest {
     }
 
     private boolean forceLeadership(SimulatedNode node) {
-        CompletableFuture<Boolean> result = node.findGroup(sender.sourceId).forceLeadership();
+        CompletableFuture<Boolean> result =
+                node.findGroup(sender.sourceId).getRecovery().forceLeadership();
         cluster.waitUntil("the forced election ends", result::isDone);
         return result.join();
     }
