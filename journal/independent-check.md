@@ -77,4 +77,4 @@ Peak rates, several machines, partitions, power loss, clock skew and PostgreSQL 
 | --- | --- | --- |
 | cededfd | `stddev_pop` of eight `float8` values is compared within 4 ulps, and a new two-value case exactly. | Accepted. The last digit depends on the merge order, and a wrong formula is off by far more. |
 | 6250524 | `NULLIF` nested 60 times must plan, instead of exceeding the expression limit. | Accepted. A repeated operand would exceed that limit and fail the test. The other two refusals are unchanged. |
-| a3fedf0 | `ValueMirroringTest` commits its second transaction before it compares the table, because a restarted load waits for that transaction. | Not as strict. It no longer compares the table while the transaction is open, or proves that the update overlaps the copy. The final comparison remains. The commit's other three edits wait for, or tolerate, a change of leader, and are accepted. |
+| a3fedf0 | `ValueMirroringTest` commits its second transaction before it compares the table, because a restarted load waits for that transaction. | Not as strict. It no longer compares the table while the transaction is open, or proves that the update overlaps the copy. The final comparison remains. Since restored: the test repeats its reload until the source shows one copy transaction before and after the update, and compares the table while its own transaction is open. The commit's other three edits wait for, or tolerate, a change of leader, and are accepted. |

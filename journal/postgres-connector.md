@@ -46,6 +46,23 @@ The first version read `pg_publication_tables` and `pg_partition_tree`. Both loc
 have stalled the whole source, and the twice-a-second poll could have deadlocked with a migration. The queries now read only
 catalog rows, and a test compares their result with the view's.
 
+## DDL that is undone
+
+Comparing two catalog readings missed DDL that was reverted between them, which one transaction can do at any time. Eight
+cases in `SchemaChangeTest` return wrong rows with 0.1.0: `SET UNLOGGED` and back (with and without a TOAST table),
+`SET SCHEMA` out of a published schema, `DETACH PARTITION`, a renamed enum value, another replica identity, a dropped primary
+key, and, without any undoing, a new attribute of a composite type.
+
+| Option | Verdict |
+| --- | --- |
+| Reload whenever `pg_class.xmin` changes | Every `GRANT`, `TRUNCATE` and `VACUUM FULL` would reload. |
+| An event trigger that logs DDL | Needs a superuser and changes the source. |
+| Look for old tuples in the new file | Locks the user's table. |
+| Record the identity of the catalog row that each such DDL replaces | Chosen. The replica identity comes from the Relation message. |
+
+A table without a TOAST table has no such row for `SET LOGGED`. Its `TRUNCATE` is recognized by consecutive file numbers,
+and its `VACUUM FULL` reloads it, unless the publication names it, which forbids `SET UNLOGGED`.
+
 ## A wrong guess
 
 `load_connections` was expected to speed up loads. On 3 cores that also ran PostgreSQL, two connections gave 0.66 M rows/s and

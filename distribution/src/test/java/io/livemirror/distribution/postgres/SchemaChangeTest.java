@@ -94,6 +94,14 @@ class SchemaChangeTest extends MirrorTestBase {
     }
 
     @Test
+    void newAttributeOfACompositeTypeReloadsItsText() throws Exception {
+        shard.execute("CREATE TYPE size AS (width int); CREATE TABLE box (id int PRIMARY KEY, s size); INSERT INTO box VALUES (1, ROW(2))");
+        waitUntilEqual(shard, "TABLE box");
+        shard.execute("ALTER TYPE size ADD ATTRIBUTE height int");
+        waitUntilEqual(shard, "TABLE box");
+    }
+
+    @Test
     void changesOutsideThePublishedSchemaAreLoaded() throws Exception {
         Shard second = createShard();
         second.execute(CREATE_TABLE, "DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLES IN SCHEMA public");

@@ -96,8 +96,12 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                    base_modifier,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
-                   CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT 'enum value ' || e.oid || ':' || e.xmin FROM pg_enum e
-                        WHERE e.enumtypid IN (y.oid, y.typelem)) END AS versions
+                   CASE WHEN y.typcategory IN ('A', 'C', 'E') THEN ARRAY(
+                        SELECT 'enum value ' || e.oid || ':' || e.xmin FROM pg_enum e WHERE e.enumtypid IN (y.oid, y.typelem)
+                        UNION ALL
+                        SELECT 'composite type ' || t.oid || ':' || string_agg(f.attisdropped::text, ',' ORDER BY f.attnum)
+                        FROM pg_type t JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0
+                        WHERE t.oid IN (y.oid, y.typelem) GROUP BY t.oid) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
 
     /** Reads the publication in the connection's open REPEATABLE READ transaction. */
