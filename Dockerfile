@@ -1,7 +1,7 @@
 FROM eclipse-temurin:25-jdk AS build
 WORKDIR /source
 COPY . .
-RUN ./mvnw --batch-mode --projects distribution --also-make -Prelease -Dmaven.test.skip package \
+RUN bin/build-archive \
     && mkdir /opt/livemirror \
     && tar -xzf distribution/target/livemirror-*.tar.gz -C /opt/livemirror --strip-components=1
 

@@ -1,4 +1,4 @@
-# Sourced by bin/livemirror and bin/test: sets JAVA_HOME to a JDK 25 or later, or exits with the install command.
+# Sourced by the scripts in bin/: sets JAVA_HOME to a JDK 25 or later, or exits with the install command.
 
 is_supported_jdk() {
   [ -x "$1/bin/java" ] && [ -f "$1/release" ] || return 1

@@ -57,7 +57,7 @@
     </plugins>
   </build>
   <profiles>
-    <!-- ./mvnw -Prelease -Dmaven.test.skip package writes distribution/target/livemirror-VERSION.tar.gz. -->
+    <!-- bin/build-archive uses this to write distribution/target/livemirror-VERSION.tar.gz. -->
     <profile>
       <id>release</id>
       <dependencies>

@@ -17,6 +17,7 @@
         <include>README.md</include>
       </includes>
       <excludes>
+        <exclude>bin/build-archive</exclude>
         <exclude>bin/test</exclude>
       </excludes>
     </fileSet>

@@ -95,7 +95,8 @@ class SchemaChangeTest extends MirrorTestBase {
 
     @Test
     void newAttributeOfACompositeTypeReloadsItsText() throws Exception {
-        shard.execute("CREATE TYPE size AS (width int); CREATE TABLE box (id int PRIMARY KEY, s size); INSERT INTO box VALUES (1, ROW(2))");
+        shard.execute(
+                "CREATE TYPE size AS (width int); CREATE TABLE box (id int PRIMARY KEY, s size); INSERT INTO box VALUES (1, ROW(2))");
         waitUntilEqual(shard, "TABLE box");
         shard.execute("ALTER TYPE size ADD ATTRIBUTE height int");
         waitUntilEqual(shard, "TABLE box");

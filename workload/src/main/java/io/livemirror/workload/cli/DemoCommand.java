@@ -125,7 +125,8 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
 
     /** Repeats the query until snapshots arrive within the freshness limit for a second, or the warm-up times out. */
     private static void warmUp(ProgressMeter meter, QuerySession session) throws InterruptedException {
-        for (int second = 0; second < MAX_WARM_UP_SECONDS; second++) {
+        long endMicros = Timestamps.getCurrentMicros() + MAX_WARM_UP_SECONDS * Timestamps.MICROS_PER_SECOND;
+        while (Timestamps.getCurrentMicros() < endMicros) {
             queryStuckParcels(session);
             Thread.sleep(Duration.ofSeconds(1));
             meter.finishInterval();
