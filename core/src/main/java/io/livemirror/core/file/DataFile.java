@@ -49,7 +49,20 @@ public final class DataFile {
         DataType type = new DataType(findTypeKind(entry.getInt()), entry.getInt(), entry.getInt());
         ColumnStatistics statistics = new ColumnStatistics(entry.getLong(), entry.getLong(), entry.get() != 0);
         Extent dictionary = Extent.readFrom(entry);
-        return new FileColumn(content, columnId, type, rowCount, statistics, dictionary, Extent.readFrom(entry));
+        // A column follows the directory of the previous one, whose extent ends that one's entry.
+        Extent previousDirectory = columnIndex == 0
+                ? new Extent(0, 0, 0)
+                : Extent.readFrom(
+                        readFooterAt(columnIndex - 1).position(entry.position() - FileFormat.COLUMN_ENTRY_SIZE));
+        return new FileColumn(
+                content,
+                columnId,
+                type,
+                rowCount,
+                statistics,
+                previousDirectory.offset() + previousDirectory.size(),
+                dictionary,
+                Extent.readFrom(entry));
     }
 
     /** Opens the file that fills {@code segment}. {@code name} identifies it in error messages. */
@@ -95,19 +108,27 @@ public final class DataFile {
 
     /** Returns the column with {@code columnId}, or null if the file was written without it. */
     public @Nullable EncodedColumn findColumn(int columnId) {
+        int index = findColumnIndex(columnId);
+        if (index >= 0 && columns.get(index) == null) {
+            columns.compareAndSet(index, null, createColumn(index));
+        }
+        return index < 0 ? null : columns.get(index);
+    }
+
+    /** Like {@link #findColumn}, but leaves nothing on the heap, for a caller that reads only the type and statistics. */
+    public @Nullable EncodedColumn peekColumn(int columnId) {
+        int index = findColumnIndex(columnId);
+        return index < 0 ? null : createColumn(index);
+    }
+
+    private int findColumnIndex(int columnId) {
         // Ids count from 1 until a column is dropped.
         int index =
                 columnId >= 1 && columnId <= columnIds.length && columnIds[columnId - 1] == columnId ? columnId - 1 : 0;
         while (index < columnIds.length && columnIds[index] != columnId) {
             index++;
         }
-        if (index == columnIds.length) {
-            return null;
-        }
-        if (columns.get(index) == null) {
-            columns.compareAndSet(index, null, createColumn(index));
-        }
-        return columns.get(index);
+        return index == columnIds.length ? -1 : index;
     }
 
     /** Verifies every column, which reads otherwise do block by block. */

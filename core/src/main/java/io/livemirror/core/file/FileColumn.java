@@ -18,16 +18,19 @@ import org.jspecify.annotations.Nullable;
  * discard. The lazy fields are unsynchronized: a race only repeats a verification.
  */
 public final class FileColumn implements EncodedColumn {
+    private static final SoftReference<@Nullable Dictionary> NO_DICTIONARY = new SoftReference<>(null);
+
     private final FileContent content;
     private final int columnId;
     private final DataType type;
     private final int rowCount;
     private final ColumnStatistics statistics;
+    private final long startOffset;
     private final Extent dictionaryExtent;
     private final Extent directoryExtent;
     private final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
     private @Nullable Directory directory;
-    private volatile SoftReference<@Nullable Dictionary> dictionary = new SoftReference<>(null);
+    private volatile SoftReference<@Nullable Dictionary> dictionary = NO_DICTIONARY;
 
     /** What has been verified while the file had {@code generation}. */
     private record Directory(MemorySegment entries, boolean[] verifiedBlocks, int generation) {}
@@ -38,6 +41,7 @@ public final class FileColumn implements EncodedColumn {
             DataType type,
             int rowCount,
             ColumnStatistics statistics,
+            long startOffset,
             Extent dictionaryExtent,
             Extent directoryExtent) {
         this.content = content;
@@ -45,6 +49,7 @@ public final class FileColumn implements EncodedColumn {
         this.type = type;
         this.rowCount = rowCount;
         this.statistics = statistics;
+        this.startOffset = startOffset;
         this.dictionaryExtent = dictionaryExtent;
         this.directoryExtent = directoryExtent;
     }
@@ -90,6 +95,13 @@ public final class FileColumn implements EncodedColumn {
     public MemorySegment locateMetadata() {
         long start = dictionary.get() == null ? dictionaryExtent.offset() : directoryExtent.offset();
         return content.segment().asSlice(start, directoryExtent.offset() + directoryExtent.size() - start);
+    }
+
+    /** Returns all unverified bytes of the column, after fetching those that are not on the local disk. */
+    public MemorySegment locateColumn() {
+        long end = directoryExtent.offset() + directoryExtent.size();
+        content.loadRange(startOffset, end, 0);
+        return content.segment().asSlice(startOffset, end - startOffset);
     }
 
     /** Returns the unverified block of a row, after fetching it if it is not on the local disk. */

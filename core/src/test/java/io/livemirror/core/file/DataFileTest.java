@@ -59,6 +59,13 @@ class DataFileTest {
             DataFile file = DataFile.open(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), "data");
             assertThat(readColumns(file)).isEqualTo(expected);
             assertThat(file.findColumn(99)).isNull();
+            long nextAddress = ((FileColumn) file.peekColumn(0)).locateColumn().address();
+            for (int columnId = 0; columnId < RandomColumn.SHAPE_COUNT; columnId++) {
+                MemorySegment column = ((FileColumn) file.peekColumn(columnId)).locateColumn();
+                assertThat(column.address()).isEqualTo(nextAddress);
+                nextAddress += column.byteSize();
+            }
+            assertThat(file.readSection(SECTION_ID).address()).isEqualTo(nextAddress);
         }
     }
 

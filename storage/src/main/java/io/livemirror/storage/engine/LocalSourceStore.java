@@ -14,7 +14,7 @@ import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
-import io.livemirror.storage.memory.PageLoader.RecentPages;
+import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.prefetch.BatchPrefetcher;
 import io.livemirror.storage.prefetch.DiskActivity;

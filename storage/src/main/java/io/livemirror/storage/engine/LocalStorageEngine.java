@@ -12,7 +12,7 @@ import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.checkpoint.ObjectRecovery;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.memory.MemoryBudget;
-import io.livemirror.storage.memory.PageLoader.RecentPages;
+import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;

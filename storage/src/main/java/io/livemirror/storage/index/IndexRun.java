@@ -40,10 +40,9 @@ public final class IndexRun implements AutoCloseable {
     public IndexRun(Mapping mapping, @Nullable RangeObject object, String description) {
         this.mapping = mapping;
         this.object = object;
-        // The replay thread then takes no page fault for a run that stays cached.
-        NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.POPULATE_READ);
+        NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.RANDOM_ACCESS);
+        // This maps every page, so the replay thread takes no page fault for a run that stays cached.
         MemorySegment payload = Envelope.readPayload(mapping.getSegment(), description);
-        NativeMemory.adviseSegment(payload, NativeMemory.Advice.RANDOM_ACCESS);
         long[] footer = readRecords(payload, 1);
         firstRowId = footer[0];
         endRowId = footer[1];

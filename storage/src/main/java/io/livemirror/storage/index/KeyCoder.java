@@ -1,6 +1,7 @@
 package io.livemirror.storage.index;
 
 import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -155,15 +156,14 @@ public final class KeyCoder {
         ColumnVector[] keyColumns = new ColumnVector[columns.size()];
         List<VectorBuffer> buffers =
                 columns.stream().map(column -> new VectorBuffer(column.type())).toList();
+        List<EncodedColumn> stored =
+                columns.stream().map(selection.data()::loadAdaptedColumn).toList();
         for (int from = 0; from < rowIds.length; from += GATHER_ROW_COUNT) {
             int count = Math.min(GATHER_ROW_COUNT, rowIds.length - from);
             for (int index = 0; index < keyColumns.length; index++) {
                 VectorBuffer buffer = buffers.get(index);
                 buffer.reset();
-                selection
-                        .data()
-                        .getAdaptedColumn(columns.get(index))
-                        .gather(selection.rowIndexes(), from, from + count, buffer);
+                stored.get(index).gather(selection.rowIndexes(), from, from + count, buffer);
                 keyColumns[index] = buffer.toVector();
             }
             computeCodes(normalizeKeys(keyColumns, count), 0, count, codes, 0);

@@ -106,7 +106,7 @@ final class RunPartition {
     }
 
     void decodeEntries(PairArray target) {
-        NativeMemory.adviseRange(directoryAddress, getEndAddress() - directoryAddress, NativeMemory.Advice.WILL_NEED);
+        NativeMemory.loadSegment(NativeMemory.getSegment(directoryAddress, getEndAddress() - directoryAddress));
         for (int bucket = 0; bucket < getBucketCount(); bucket++) {
             int bounds = NativeMemory.getInt(getDirectoryAddress(bucket));
             long bucketCode = minCode + ((long) bucket << bucketShift);

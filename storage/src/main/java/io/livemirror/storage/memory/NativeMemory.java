@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NativeMemory {
     private static final int OS_PAGE_BYTES = 4096;
+    /** A larger request would delay the lookups and log writes behind it, and Linux can truncate it. */
+    private static final int LOAD_STEP_BYTES = 128 << 10;
+
     private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final @Nullable MethodHandle MADVISE = findMadvise();
 
@@ -87,6 +90,18 @@ public final class NativeMemory {
 
     public static void adviseSegment(MemorySegment segment, Advice advice) {
         adviseRange(segment.address(), segment.byteSize(), advice);
+    }
+
+    /**
+     * Reads exactly the pages of a part of a mapped file, in large requests, and maps them. A page fault would read either
+     * one page or megabytes around it, and would delay every safepoint meanwhile.
+     */
+    public static void loadSegment(MemorySegment segment) {
+        for (long offset = 0; offset < segment.byteSize(); offset += LOAD_STEP_BYTES) {
+            long byteCount = Math.min(LOAD_STEP_BYTES, segment.byteSize() - offset);
+            adviseRange(segment.address() + offset, byteCount, Advice.WILL_NEED);
+            adviseRange(segment.address() + offset, byteCount, Advice.POPULATE_READ);
+        }
     }
 
     private static @Nullable MethodHandle findMadvise() {

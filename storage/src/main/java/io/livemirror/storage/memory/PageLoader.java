@@ -7,39 +7,37 @@ import java.lang.foreign.MemorySegment;
  * Java code delays every safepoint.
  *
  * <p>Reclaim ignores the accessed bits of a mapping that is marked for random access, but it counts {@code
- * MADV_POPULATE_READ} as an access. Loading a page again each second therefore keeps the pages that many lookups share
- * on the kernel's active list, and pages that are read once are reclaimed first.
+ * MADV_POPULATE_READ} as an access, and two accesses move a page to the kernel's active list. So a page is loaded for
+ * its first two requests, and after that about once a second. Pages that are read once are then reclaimed first.
  */
 public final class PageLoader {
     private static final int PAGE_SHIFT = 12;
-    private static final int PERIOD_SHIFT = 30;
-    private static final int SLOT_BITS = 16;
 
     private final RecentPages recentPages;
     private final long nowNanos;
     private final PairArray requestedRanges = new PairArray(256);
-
-    /** The pages that any loader of a node has loaded in about the last second. A wrong entry costs only time. */
-    public static final class RecentPages {
-        private final int[] tags = new int[1 << SLOT_BITS];
-    }
 
     public PageLoader(RecentPages recentPages, long nowNanos) {
         this.recentPages = recentPages;
         this.nowNanos = nowNanos;
     }
 
-    /** Starts reading a range unless it has been loaded recently, and returns whether the caller must wait for it. */
+    /** Starts reading a range unless it is probably in memory, and returns whether the caller must wait for it. */
     public boolean requestRange(long address, long byteCount) {
+        boolean needsLoad = false;
+        boolean needsRead = false;
         for (long page = address >>> PAGE_SHIFT; page <= (address + byteCount - 1) >>> PAGE_SHIFT; page++) {
-            long hash = hashPage(page);
-            if (recentPages.tags[getSlot(hash)] != computeTag(hash)) {
-                NativeMemory.adviseRange(address, byteCount, NativeMemory.Advice.WILL_NEED);
-                requestedRanges.addPair(address, byteCount);
-                return true;
-            }
+            RecentPages.State state = recentPages.getState(page, nowNanos);
+            needsLoad |= state != RecentPages.State.ACTIVE;
+            needsRead |= state == RecentPages.State.UNKNOWN;
         }
-        return false;
+        if (needsRead) {
+            NativeMemory.adviseRange(address, byteCount, NativeMemory.Advice.WILL_NEED);
+        }
+        if (needsLoad) {
+            requestedRanges.addPair(address, byteCount);
+        }
+        return needsLoad;
     }
 
     public void requestSegment(MemorySegment segment) {
@@ -53,26 +51,18 @@ public final class PageLoader {
         for (int index = 0; index < requestedRanges.getSize(); index++) {
             long address = requestedRanges.getKey(index);
             long byteCount = requestedRanges.getValue(index);
-            NativeMemory.adviseRange(address, byteCount, NativeMemory.Advice.POPULATE_READ);
+            boolean isActive = true;
             for (long page = address >>> PAGE_SHIFT; page <= (address + byteCount - 1) >>> PAGE_SHIFT; page++) {
-                long hash = hashPage(page);
-                recentPages.tags[getSlot(hash)] = computeTag(hash);
+                isActive &= recentPages.getState(page, nowNanos) == RecentPages.State.ACTIVE;
+            }
+            // Many lookups of one round can have requested the same page.
+            if (!isActive) {
+                NativeMemory.adviseRange(address, byteCount, NativeMemory.Advice.POPULATE_READ);
+                for (long page = address >>> PAGE_SHIFT; page <= (address + byteCount - 1) >>> PAGE_SHIFT; page++) {
+                    recentPages.recordLoad(page, nowNanos);
+                }
             }
         }
         requestedRanges.clear();
-    }
-
-    private static long hashPage(long page) {
-        return page * 0x9E3779B97F4A7C15L;
-    }
-
-    private static int getSlot(long hash) {
-        return (int) (hash >>> (Long.SIZE - SLOT_BITS));
-    }
-
-    /** Each page's period has its own phase, so that the pages do not all expire in one batch. */
-    private int computeTag(long hash) {
-        long period = (nowNanos + (hash >>> (Long.SIZE - PERIOD_SHIFT))) >>> PERIOD_SHIFT;
-        return (int) (hash >>> SLOT_BITS) + (int) period;
     }
 }

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.storage.memory.NativeMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** The trailer of index runs, deletion objects, manifests and announcements: CRC-32C of the payload, version, magic. */
@@ -37,9 +39,14 @@ public final class Envelope {
     }
 
     static void updateChecksum(CRC32C checksum, MemorySegment content) {
+        updateChecksum(checksum, content, _ -> {});
+    }
+
+    private static void updateChecksum(CRC32C checksum, MemorySegment content, Consumer<MemorySegment> chunkLoader) {
         for (long offset = 0; offset < content.byteSize(); offset += CHECKSUM_CHUNK_BYTES) {
-            checksum.update(content.asSlice(offset, Math.min(CHECKSUM_CHUNK_BYTES, content.byteSize() - offset))
-                    .asByteBuffer());
+            MemorySegment chunk = content.asSlice(offset, Math.min(CHECKSUM_CHUNK_BYTES, content.byteSize() - offset));
+            chunkLoader.accept(chunk);
+            checksum.update(chunk.asByteBuffer());
         }
     }
 
@@ -60,7 +67,8 @@ public final class Envelope {
         }
         MemorySegment payload = content.asSlice(0, payloadSize);
         CRC32C checksum = new CRC32C();
-        updateChecksum(checksum, payload);
+        // A file can be larger than the page cache, so each chunk is loaded just before it is read.
+        updateChecksum(checksum, payload, payload.isNative() ? NativeMemory::loadSegment : _ -> {});
         int expected = content.get(Layouts.INT, payloadSize);
         if ((int) checksum.getValue() != expected) {
             throw new LivemirrorException(

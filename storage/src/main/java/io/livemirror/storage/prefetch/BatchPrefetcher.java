@@ -5,6 +5,7 @@ import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.snapshot.TableVersion;
@@ -25,9 +26,9 @@ import java.util.Map;
 public final class BatchPrefetcher {
     private final SourceContext context;
     private final SourceTables tables;
-    private final PageLoader.RecentPages recentPages;
+    private final RecentPages recentPages;
 
-    public BatchPrefetcher(SourceContext context, SourceTables tables, PageLoader.RecentPages recentPages) {
+    public BatchPrefetcher(SourceContext context, SourceTables tables, RecentPages recentPages) {
         this.context = context;
         this.tables = tables;
         this.recentPages = recentPages;

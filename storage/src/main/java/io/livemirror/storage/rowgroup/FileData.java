@@ -39,7 +39,7 @@ public final class FileData extends RowData {
         file = DataFile.open(mapping.getSegment(), mapping.getContent(), name);
         long columnBytes = file.getSectionOffset(ROW_IDS_SECTION);
         // Without this, verifying the row ids would wait for the disk once per page.
-        NativeMemory.adviseSegment(mapping.getSegment().asSlice(columnBytes), NativeMemory.Advice.WILL_NEED);
+        NativeMemory.loadSegment(mapping.getSegment().asSlice(columnBytes));
         rowIds = RowIdMap.openMap(file.readSection(ROW_IDS_SECTION));
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).get(Layouts.INT, 0);
         NativeMemory.adviseSegment(mapping.getSegment().asSlice(0, columnBytes), NativeMemory.Advice.NORMAL_ACCESS);
@@ -86,7 +86,7 @@ public final class FileData extends RowData {
         for (ColumnSchema column : schema.columns()) {
             List<ColumnSlice> slices = new ArrayList<>();
             for (RowSelection selection : selections) {
-                EncodedColumn stored = selection.data().getAdaptedColumn(column);
+                EncodedColumn stored = selection.data().loadAdaptedColumn(column);
                 slices.add(new ColumnSlice(stored, selection.rowIndexes(), selection.getRowCount()));
             }
             writer.writeColumn(column.id(), column.type(), slices);
@@ -123,6 +123,11 @@ public final class FileData extends RowData {
     @Override
     public @Nullable EncodedColumn findColumn(int columnId) {
         return file.findColumn(columnId);
+    }
+
+    @Override
+    public @Nullable EncodedColumn peekColumn(int columnId) {
+        return file.peekColumn(columnId);
     }
 
     @Override

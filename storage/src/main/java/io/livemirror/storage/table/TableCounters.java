@@ -76,7 +76,7 @@ public final class TableCounters {
         for (int sampleIndex = 0; sampleIndex < sampleCount; sampleIndex++) {
             RowGroup group = groups.get(sampleIndex * (groups.size() - 1) / Math.max(1, sampleCount - 1));
             for (ColumnSchema column : schema.columns()) {
-                EncodedColumn stored = group.getData().findColumn(column.id());
+                EncodedColumn stored = group.getData().peekColumn(column.id());
                 if (stored != null
                         && stored.getType().equals(column.type())
                         && column.type().getPhysicalType() == PhysicalType.LONG) {

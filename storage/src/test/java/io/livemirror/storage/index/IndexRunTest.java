@@ -6,6 +6,7 @@ import io.livemirror.core.io.Disk;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SpillDirectory;
 import java.io.IOException;
@@ -88,7 +89,7 @@ class IndexRunTest {
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
                 IndexRun older = writeRun(spills, codes, 0);
                 IndexRun newer = writeRun(spills, codes, newerOffset)) {
-            PageLoader pages = new PageLoader(new PageLoader.RecentPages(), 0);
+            PageLoader pages = new PageLoader(new RecentPages(), 0);
             List<Long> foundOffsets = new ArrayList<>();
             for (long code : LongStream.range(0, 2L * RUN_ROW_COUNT)
                     .map(codes.function)

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,8 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * While a store's key lookups wait for the disk, prefetches each entry as soon as it is appended, so that the reads
- * overlap its replication and the replay of earlier entries. One task runs at a time and takes all waiting entries, so
- * the disk's queue deepens with the backlog. For the log thread.
+ * overlap its replication and the replay of earlier entries. Each task takes all waiting entries, so the disk's queue deepens with the backlog. For the log thread.
  */
 final class EntryPrefetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryPrefetcher.class);
@@ -34,19 +34,34 @@ final class EntryPrefetcher {
      */
     private static final int WINDOW_BYTES = 256 << 10;
 
+    /** Submitting a read takes tens of microseconds on a virtual machine, so one thread can be too slow for one source. */
+    private static final int MAX_TASK_COUNT = 3;
+
     private final RaftGroup group;
     private final GroupLog log;
     private final ReplayEnvironment environment;
     private final EntryReader reader;
     private final Queue<Result> results = new ArrayDeque<>();
-    private long completedIndex;
-    private boolean running;
+    private final Queue<Task> tasks = new ArrayDeque<>();
+    private long requestedIndex;
 
     /** The decoded body of the entry with {@code index} and {@code term}, and what was found for it. */
     record Result(long index, long term, ChangeBatch batch, Prefetch prefetch) {}
 
     private record Request(
             long index, LogEntry entry, @Nullable ChangeBatch decoded) {}
+
+    /** The prefetch of the entries after {@code previousIndex}. It has results once it has ended. */
+    private static final class Task {
+        final long previousIndex;
+
+        @Nullable
+        List<Result> results;
+
+        Task(long previousIndex) {
+            this.previousIndex = previousIndex;
+        }
+    }
 
     EntryPrefetcher(RaftGroup group, ReplayEnvironment environment) {
         this.group = group;
@@ -55,19 +70,21 @@ final class EntryPrefetcher {
         reader = group.createReader();
     }
 
-    /** Starts a task if one is due, and returns the last entry that replay should be given. */
+    /** Starts the tasks that are due, and returns the last entry that replay should be given. */
     long advancePrefetch(SourceStore store, @Nullable LogTail tail, long fedIndex, long appliedIndex) {
-        if (!running) {
-            if (!store.isDiskBound()) {
-                return Long.MAX_VALUE;
-            }
-            // A new leader can replace entries that were not saved.
-            completedIndex = Math.max(fedIndex, Math.min(completedIndex, log.getLastIndex()));
-            if (completedIndex < log.getLastIndex() && log.countBytes(appliedIndex, completedIndex) < WINDOW_BYTES) {
-                startTask(store, tail);
-            }
+        if (tasks.isEmpty() && !store.isDiskBound()) {
+            return Long.MAX_VALUE;
         }
-        return completedIndex;
+        // A new leader can replace entries that were not saved.
+        requestedIndex = Math.max(fedIndex, Math.min(requestedIndex, log.getLastIndex()));
+        boolean hasProgress = store.isDiskBound();
+        while (hasProgress
+                && tasks.size() < MAX_TASK_COUNT
+                && requestedIndex < log.getLastIndex()
+                && log.countBytes(appliedIndex, requestedIndex) < WINDOW_BYTES) {
+            hasProgress = requestEntries(store, tail);
+        }
+        return tasks.isEmpty() ? requestedIndex : tasks.element().previousIndex;
     }
 
     /** Returns the result for a saved entry, if there is one, and discards those of earlier entries. */
@@ -81,35 +98,34 @@ final class EntryPrefetcher {
         return taken;
     }
 
-    private void startTask(SourceStore store, @Nullable LogTail tail) {
+    /** Returns false if the next entries are being read from disk. */
+    private boolean requestEntries(SourceStore store, @Nullable LogTail tail) {
+        Task task = new Task(requestedIndex);
         List<Request> requests = new ArrayList<>();
-        long index = completedIndex;
-        for (LogEntry entry : reader.read(index + 1, log.getLastIndex(), WINDOW_BYTES)) {
-            index++;
+        for (LogEntry entry : reader.read(requestedIndex + 1, log.getLastIndex(), WINDOW_BYTES)) {
+            requestedIndex++;
             if (!entry.membership()
                     && SourceEntryCodec.decode(entry.header()) instanceof SourceEntry.Changes changes
                     && changes.startIndex() < changes.endIndex()) {
-                requests.add(new Request(index, entry, tail == null ? null : tail.takeDecoded(index)));
+                requests.add(
+                        new Request(requestedIndex, entry, tail == null ? null : tail.takeDecoded(requestedIndex)));
             }
         }
-        long lastIndex = index;
-        if (requests.isEmpty()) {
-            if (lastIndex > completedIndex) {
-                finishTask(List.of(), lastIndex);
-            }
-            return;
+        if (!requests.isEmpty()) {
+            tasks.add(task);
+            environment.prefetchExecutor().execute(() -> {
+                List<Result> taskResults = prefetchEntries(store, requests);
+                environment.logExecutor().execute(() -> finishTask(task, taskResults));
+            });
         }
-        running = true;
-        environment.prefetchExecutor().execute(() -> {
-            List<Result> taskResults = prefetchEntries(store, requests);
-            environment.logExecutor().execute(() -> finishTask(taskResults, lastIndex));
-        });
+        return requestedIndex > task.previousIndex;
     }
 
-    private void finishTask(List<Result> taskResults, long lastIndex) {
-        running = false;
-        results.addAll(taskResults);
-        completedIndex = lastIndex;
+    private void finishTask(Task task, List<Result> taskResults) {
+        task.results = taskResults;
+        while (!tasks.isEmpty() && tasks.element().results != null) {
+            results.addAll(Objects.requireNonNull(tasks.remove().results));
+        }
         group.markChanged();
     }
 
