@@ -11,7 +11,7 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time slices of the threads that every change passes through.
+ * The time slices of the threads that every change or short query passes through.
  *
  * <p>On a busy machine Linux often wakes a thread on a core that is running another one, and lets it wait for the end of
  * that thread's slice, about 3 ms. From version 6.12, a thread with a shorter slice preempts instead. The request needs
@@ -21,7 +21,11 @@ public enum TimeSlice {
     /** For a thread that passes messages on. It is the shortest slice that Linux allows. */
     FORWARDING(100_000),
     /** For a thread that processes batches. It preempts queries and background work, but not forwarding threads. */
-    PROCESSING(500_000);
+    PROCESSING(500_000),
+    /** For a thread that a client waits for. It preempts scans and background work, but no thread of the change path. */
+    INTERACTIVE(1_000_000),
+    /** The kernel's own slice. */
+    DEFAULT(0);
 
     // The layout of struct sched_attr, in its first version.
     private static final int ATTRIBUTE_BYTES = 48;

@@ -2,6 +2,7 @@ package io.livemirror.execution.scheduler;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.TimeSlice;
 import io.livemirror.core.vector.BatchMemory;
 import io.livemirror.execution.memory.MemoryReservation;
 import java.lang.management.ManagementFactory;
@@ -61,6 +62,7 @@ final class QueryThread extends Thread implements BatchMemory {
     @Override
     public void run() {
 
+        TimeSlice.INTERACTIVE.applyToCurrentThread();
         boolean hasRun = runRequest(takeGrant());
         while (hasRun) {
             hasRun = runRequest(pool.waitForNextRequest(this));
@@ -99,6 +101,7 @@ final class QueryThread extends Thread implements BatchMemory {
 
     void moveToBackground() {
         pool = scheduler.background;
+        TimeSlice.DEFAULT.applyToCurrentThread();
         ThreadPriority.lowerCurrentThread();
         reportedCpuNanos = accountedCpuNanos;
         reportedWaitNanos = RunQueueClock.readWaitNanos();

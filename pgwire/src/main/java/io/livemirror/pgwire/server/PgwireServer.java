@@ -1,5 +1,6 @@
 package io.livemirror.pgwire.server;
 
+import io.livemirror.core.thread.TimeSlice;
 import io.livemirror.pgwire.session.SqlService;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -97,6 +98,7 @@ public final class PgwireServer implements AutoCloseable {
         connectionThreads
                 .newThread(() -> {
                     try {
+                        TimeSlice.INTERACTIVE.applyToCurrentThread();
                         connection.serveClient();
                     } finally {
                         connections.remove(connection);
