@@ -1,5 +1,8 @@
 package io.livemirror.cluster.source.replay;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -20,10 +23,14 @@ public final class CommittedLog {
     private static final double HEARTBEAT_TRUNCATION_RETENTION = 1.0 / 16;
 
     private static final int MAX_HEARTBEAT_COUNT = 2_048;
+    private static final int ENTRIES_PER_SAVED_STATE = 64;
 
     private final RaftGroup group;
     private final GroupLog log;
     private final Deque<SourceEntry.Checkpoint> checkpoints = new ArrayDeque<>();
+    /** The states at some indexes, without which a truncation would decode every header on the log thread. */
+    private final NavigableMap<Long, SourceState> savedStates = new TreeMap<>();
+
     private SourceState state = SourceState.INITIAL;
     private long index;
     private long boundaryIndex;
@@ -46,6 +53,7 @@ public final class CommittedLog {
             boundaryIndex = index;
             changeIndex = index;
             checkpoints.clear();
+            savedStates.clear();
         }
         while (index < group.getCommitIndex()) {
             SourceEntry entry = SourceEntryCodec.findEntry(log, ++index);
@@ -54,6 +62,9 @@ public final class CommittedLog {
             }
             if (!state.insideTransaction()) {
                 boundaryIndex = index;
+            }
+            if (index % ENTRIES_PER_SAVED_STATE == 0) {
+                savedStates.put(index, state);
             }
         }
     }
@@ -120,7 +131,11 @@ public final class CommittedLog {
     }
 
     private void compact(long cutIndex, @Nullable String checkpointName) {
-        SourceState cutState = SourceSnapshot.computeState(log, cutIndex);
+        Map.Entry<Long, SourceState> nearest = savedStates.floorEntry(cutIndex);
+        SourceState cutState = nearest == null
+                ? SourceSnapshot.computeState(log, cutIndex)
+                : nearest.getValue().applyRange(log, nearest.getKey(), cutIndex);
+        savedStates.headMap(cutIndex, true).clear();
         group.compact(cutIndex, SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cutState, checkpointName)));
     }
 
