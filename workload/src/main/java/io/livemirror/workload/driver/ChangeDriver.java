@@ -74,11 +74,14 @@ public final class ChangeDriver implements AutoCloseable {
     public void startChanges(long startMicros) {
         feeds.forEach(feed -> feed.startChanges(startMicros));
         double[] rates = feeds.stream()
-                .mapToDouble(feed -> workload.getSourceRate(feed.getSourceIndex()) + BATCH_COST_IN_CHANGES * Timestamps.MICROS_PER_SECOND / tickMicros)
+                .mapToDouble(feed -> workload.getSourceRate(feed.getSourceIndex())
+                        + BATCH_COST_IN_CHANGES * Timestamps.MICROS_PER_SECOND / tickMicros)
                 .toArray();
         int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());
         int threadCount = Math.clamp(
-                Math.ceilDiv((long) Arrays.stream(rates).sum(), SourceFeed.CHANGES_PER_SECOND_PER_THREAD), 1, maxThreadCount);
+                Math.ceilDiv((long) Arrays.stream(rates).sum(), SourceFeed.CHANGES_PER_SECOND_PER_THREAD),
+                1,
+                maxThreadCount);
         TickSchedule schedule = new TickSchedule(rates, threadCount, startMicros, tickMicros);
         for (int index = 0; index < threadCount; index++) {
             int[] feedIndexes = schedule.listFeedIndexes(index);

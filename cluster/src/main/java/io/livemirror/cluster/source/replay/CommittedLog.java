@@ -1,8 +1,5 @@
 package io.livemirror.cluster.source.replay;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -12,6 +9,9 @@ import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.Snapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the committed entries of one source on any member, and truncates the log behind its checkpoints. */
