@@ -86,7 +86,8 @@ the replay threads went from 0.34 to 0.10 cores, at the same lag.
 
 In the full benchmark at 3.5 M changes/s on a quiet machine the gain was not clear: replay used 7.0 cores against 7.3,
 and p99 lag was 50 ms against 42 in one run each, on a host that was noisy in the first. We had guessed that moving
-between cores explained replay's fixed cost per batch, and it does not.
+between cores explained replay's fixed cost per batch, and it does not. `BatchingPool` later replaced that pool;
+see [lag-tail.md](lag-tail.md).
 
 ## Decoding once on the leader
 

@@ -30,6 +30,19 @@ One core, 8 sources with 4.2 million rows each, 4 ms batches, on a shared machin
 A batch holds 26 bytes per change. Huge pages help the generator alone and vanish in the total, so they are not used.
 The commands run with ZGC because a collector pause in the client process would count as lag.
 
+## Sending on time
+
+The generator's delay counts as lag, and it was most of the tail at 5 M/s ([lag-tail.md](lag-tail.md)).
+
+| Change | Effect |
+| --- | --- |
+| Threads take over each other's due sources | With the next change, the p99 age of the slowest source when sent fell from 31 to 7 ms at 5 M/s. |
+| The client collects rows by row, without a branch per column | One source on one core of a busy machine: 620 to 765 ns per change before, 460 to 565 after. The bytes are identical. |
+| A source above 600,000 changes/s, or with bulk transactions, encodes on a second thread | At 1.5 M/s the two threads use 0.38 and 0.55 cores, and the p99 age when sent is 8.4 ms. One thread had fallen 1.4 s behind on a busy machine. |
+
+Generating ahead of the schedule would hide more, but a real source cannot encode a transaction before its commit, so no
+change is generated before its commit timestamp.
+
 ## The invariant
 
 The first idea, `parcel_count` equal to all parcels of a hub, cannot be met: parcel inserts and deletes are 25% of all
