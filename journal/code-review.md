@@ -40,6 +40,27 @@ tested.
 Seven unused methods, four unused SQLSTATE constants, the memory pool's peak counter, and the dependency of `cluster` on
 `sql`. LZ4 and Zstandard moved from `core` to the modules that use them.
 
+## The planner, joins, sorts and windows
+
+A second model, which wrote none of them, read the optimizer, the distributor, the physical planner and the join, sort,
+window and hash aggregation operators. It read about half of the binder and little of the parser.
+
+| Problem | Evidence | Fix |
+| --- | --- | --- |
+| `lag`, `lead`, `ntile`, `first_value` and `ROWS` frames without `ORDER BY` ignored the order of a sorted subquery | Read: only `row_number` inherited it, and the pruner then removed the sort | Every call that shows the order inherits it |
+| Conjuncts ran as written, so `y / (x - y) > 0 AND x <> y` failed here and not in PostgreSQL | Read, while looking for the cause of the sql-logic-test difference | `ConjunctOrder` |
+| The join order's cost model charged `IS NOT DISTINCT FROM` as a nested loop, although it is a hash key | Three definitions of an equality disagreed | `ComparisonOperator.isEquality`, and `isStrict` for five copies of another test |
+| `RuntimeFilter` repeated `ValueFilter`, and `ColumnFilter` delegated each method. `TopNThreshold.filterValues` was never called. | A line-based detector found the accessors | One interface, whose bounds are one record |
+| The rewrites of `DISTINCT` aggregates and of percentiles each built the two-level plan | The same detector | `AggregateDecomposition.buildPlan` |
+| `HashJoin` also held the block join and the output of unmatched right rows; `FrameAggregator` also held the segment tree | Read | `BlockJoin`, `TableProbe` and `SegmentTree` |
+
+A count of identifiers found no other unused method or field in `sql` and `execution`. Three findings remain:
+
+- The choice of a broadcast trusts the estimate. An input that is far larger fails at the 256 MiB limit instead of being
+  joined on the gateway.
+- The join order does not know which joins are co-located.
+- A false shard key is still not detected. The documentation of `CREATE TABLE` now says so, and has a query that checks one.
+
 ## Left alone
 
 - The catalog, the connector's mapping state and storage's envelope each frame JSON with a checksum. They are three

@@ -40,8 +40,23 @@ server or rejected with another code. None of the 9,500 gave two different value
 Seeds 100,000 to 199,999 then gave 6 differences, all an error on one side only or another SQLSTATE, and none after the
 fixes. Seeds 200,000 to 299,999, which had not been used, gave 3. One was a value: the scale of a numeric power near a
 power of ten depends on how PostgreSQL rounds its estimate of the logarithm. That one and another are fixed. The third
-remains: PostgreSQL does not fold stable functions while planning, so a NULL operand can hide their error. Expect a few
-more differences per 100,000 new queries.
+was an error that PostgreSQL hides: it does not fold stable functions while planning, so a NULL operand can remove the
+call. The failure of such a call now waits for a row that reaches it.
+
+Seeds 300,000 to 399,999 gave 5 differences, none of them a value. Two came from `nullif(NULL, x)`, which PostgreSQL folds,
+and are fixed. Three remain, and PostgreSQL raises an error in each: twice for an operand that cannot affect the result,
+and once for the other of two type errors. Expect a few such differences per 100,000 new queries.
+
+## Queries that the generator lacks
+
+A model wrote 86 queries in the style of analysts and of Metabase, Tableau, Power BI, Looker and Grafana. 52 had the same
+rows, one had the same syntax error, 32 were refused with `0A000`, and one was **wrong**: `RANGE '1 month' PRECEDING` over
+timestamps. Subtracting a month is not monotonic: 29 March 23:00 gives 28 February 23:00, and 30 March 01:00 gives 28
+February 01:00. We searched for each row's boundary, whereas PostgreSQL only advances the previous one. Ours was the
+standard's answer, but the promise is PostgreSQL's, and advancing is also cheaper.
+
+`OVERLAPS`, `count(DISTINCT (a, b))`, `json_agg` of a row and the cast through `bit(64)` in Looker's symmetric aggregates
+were added. The refusals that matter most are JSON paths, `jsonb_to_record`, `TABLESAMPLE`, range types and `to_number`.
 
 ## Not covered
 

@@ -221,3 +221,10 @@ SELECT id, lag(id) OVER (), lead(id, 2) OVER (), ntile(4) OVER (), sum(id) OVER 
 SELECT id, first_value(id) OVER (), last_value(id) OVER (), array_agg(id) OVER (), count(*) OVER (ROWS 2 PRECEDING EXCLUDE TIES) FROM (SELECT * FROM a ORDER BY y, id DESC) t
 SELECT nullif(NULL::integer, x) < 1 / (x - x), nullif(y, NULL) FROM a
 SELECT id FROM a WHERE a._source IN ('s0', NULL)
+SELECT sum(DISTINCT ('x' || md5(id::varchar))::bit(64)::bigint::decimal(65, 0) * 18446744073709551616 + ('x' || substr(md5(id::varchar), 17))::bit(64)::bigint + x) FROM large
+SELECT id, ('x' || md5(x::text))::bit(32)::int, ('X' || to_hex(id))::bit(13)::int, 'b101'::bit(2)::bigint, '011'::bit(5)::int, ''::bit(3)::int FROM a
+SELECT ('x' || id || 'g')::bit(4)::int FROM a
+SELECT '012'::text::bit(2)::int
+SELECT id::bit(4)::int FROM a -- unsupported
+SELECT id FROM a WHERE k * 2 NOT IN (k + id / 0, -1, NULL)
+SELECT id, k IN (id / 0, 0, 1, 2, 3, 4, 5), x NOT IN (y, 1, k, 2) FROM a

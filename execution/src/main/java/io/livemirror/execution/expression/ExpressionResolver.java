@@ -174,23 +174,40 @@ public final class ExpressionResolver {
                 : Coercions.findCompatibleType(Stream.concat(Stream.of(operand), constants.stream())
                         .map(Expression::type)
                         .toList());
+        List<Expression> alternatives = new ArrayList<>();
+        if (common == null) {
+            addEqualityTests(operand, values, alternatives);
+        } else {
+            // As in PostgreSQL, the constants are tested first, and so guard the other values.
+            addEqualityTests(
+                    operand,
+                    constants.stream()
+                            .map(value -> Coercions.coerceImplicitly(value, common))
+                            .toList(),
+                    alternatives);
+            addEqualityTests(
+                    operand,
+                    values.stream()
+                            .filter(value -> !Expressions.findColumns(value).isEmpty())
+                            .toList(),
+                    alternatives);
+        }
+        return alternatives.size() == 1 ? alternatives.getFirst() : new Or(alternatives);
+    }
+
+    /** Adds one test for each form to which {@code values} coerce {@code operand}. */
+    private static void addEqualityTests(Expression operand, List<Expression> values, List<Expression> tests) {
         Map<Expression, List<Expression>> valuesByOperand = new LinkedHashMap<>();
         for (Expression value : values) {
-            Expression coerced =
-                    common != null && Expressions.findColumns(value).isEmpty()
-                            ? Coercions.coerceImplicitly(value, common)
-                            : value;
-            Comparison comparison = ComparisonResolver.resolveComparison(ComparisonOperator.EQUAL, operand, coerced);
+            Comparison comparison = ComparisonResolver.resolveComparison(ComparisonOperator.EQUAL, operand, value);
             valuesByOperand
                     .computeIfAbsent(comparison.left(), _ -> new ArrayList<>())
                     .add(comparison.right());
         }
-        List<Expression> alternatives = new ArrayList<>();
-        valuesByOperand.forEach((left, group) -> alternatives.add(
+        valuesByOperand.forEach((left, group) -> tests.add(
                 group.size() == 1
                         ? new Comparison(ComparisonOperator.EQUAL, left, group.getFirst())
                         : new InList(left, group)));
-        return alternatives.size() == 1 ? alternatives.getFirst() : new Or(alternatives);
     }
 
     public static Expression resolveArrayComparison(

@@ -40,6 +40,7 @@ public final class FunctionRegistry {
         TextFunctions.register(registry);
         LikeMatcher.register(registry);
         BinaryFunctions.register(registry);
+        BitStringFunctions.register(registry);
         SystemFunctions.register(registry);
         ArrayFunctions.register(registry);
         SeriesFunctions.register(registry);

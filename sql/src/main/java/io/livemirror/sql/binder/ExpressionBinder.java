@@ -11,6 +11,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.function.BitStringFunctions;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.ExpressionNode.ArrayComparison;
 import io.livemirror.sql.ast.ExpressionNode.ArrayConstructor;
@@ -237,6 +238,13 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
                     .map(element -> Coercions.castExplicitly(element, type.getElementType()))
                     .toList();
             return ExpressionResolver.resolveArray(elements, type.getElementType());
+        }
+        if (cast.operand() instanceof Cast bits
+                && bits.type().name().equals("bit")
+                && !bits.type().isArray()
+                && bits.type().modifiers().size() == 1) {
+            return BitStringFunctions.resolveCast(
+                    bindExpression(bits.operand()), bits.type().modifiers().getFirst(), type);
         }
         Expression operand = bindExpression(cast.operand());
         // PostgreSQL reports an invalid literal at the literal, and an impossible cast at the cast.
