@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceSender {
     private static final long WINDOW_BYTES = 4 << 20;
     /** A node sends a keep-alive every 100 ms, so this much silence means that it is paused or cut off. */
-    private static final int MIN_SILENCE_MILLIS = 400;
+    private static final int MIN_SILENCE_MILLIS = 350;
 
     private static final int MAX_SILENCE_MILLIS = 5000;
     private static final long RETRY_DELAY_MILLIS = 10;
@@ -35,6 +35,7 @@ final class SourceSender {
     private final long senderId = new SecureRandom().nextLong();
     private final ResendBuffer buffer = new ResendBuffer();
     private @Nullable Attempt attempt;
+    private @Nullable String previousServer;
     private @Nullable LivemirrorException failure;
     private boolean hasOpened;
     private int serverIndex;
@@ -141,8 +142,8 @@ final class SourceSender {
         if (failure != null) {
             return;
         }
-        List<String> servers = connector.getServers();
-        String server = leaderAddress == null ? servers.get(serverIndex++ % servers.size()) : leaderAddress;
+        String server = leaderAddress == null ? chooseNextServer() : leaderAddress;
+        previousServer = server;
         // The timeout grows during an outage, so that a slow network or an overloaded node can still open a stream.
         long outageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - outageStartNanos);
         int timeoutMillis = Math.clamp(outageMillis / 4, MIN_SILENCE_MILLIS, MAX_SILENCE_MILLIS);
@@ -150,6 +151,13 @@ final class SourceSender {
         attempt = next;
         next.connection = connector.connect(
                 eventLoop, server, sourceName, new ConnectionAttempt(senderId, ++attemptNumber), timeoutMillis, next);
+    }
+
+    /** Skips the node of the attempt that has just ended, because a silent one would cost a second timeout. */
+    private String chooseNextServer() {
+        List<String> servers = connector.getServers();
+        String server = servers.get(serverIndex++ % servers.size());
+        return server.equals(previousServer) ? servers.get(serverIndex++ % servers.size()) : server;
     }
 
     private synchronized void sendBatches() {

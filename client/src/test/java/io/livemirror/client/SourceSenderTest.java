@@ -16,7 +16,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,8 @@ class SourceSenderTest {
 
     private final AtomicBoolean dropsNextConnection = new AtomicBoolean();
 
+    private volatile String firstRedirectAddress;
+
     @AfterEach
     void stopServer() {
         EventLoops.stop(eventLoop);
@@ -51,6 +56,20 @@ class SourceSenderTest {
     void firstContactIsRetried() {
         dropsNextConnection.set(true);
         assertThat(sendHeartbeat(false)).isTrue();
+    }
+
+    @Test
+    void silentLeaderIsNotTriedTwiceInARow() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            String silentAddress = "127.0.0.1:" + silent.getLocalPort();
+            firstRedirectAddress = silentAddress;
+            try (IngestClient client = IngestClient.connect(List.of(startServer(false), silentAddress))) {
+                client.openSource("shard").close();
+            }
+        }
+        // The redirect, the silent node, and the first node again.
+        assertThat(attempts.getLast().attemptNumber() - attempts.getFirst().attemptNumber())
+                .isEqualTo(2);
     }
 
     @Test
@@ -117,6 +136,8 @@ class SourceSenderTest {
                 attempts.add(request.attempt());
                 if (attempts.size() > 1) {
                     var _ = context.writeAndFlush(new IngestMessage.Progress(0, 0, 0));
+                } else if (firstRedirectAddress != null) {
+                    var _ = context.writeAndFlush(new IngestMessage.Redirect(firstRedirectAddress));
                 }
             }
         }

@@ -38,6 +38,22 @@ class CatalogServiceTest {
     }
 
     @Test
+    void idOfADroppedSourceIsNotReused() throws IOException {
+        CatalogService catalogs = new CatalogService(store);
+        int droppedId = catalogs.update(editor -> {
+                    editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
+                    editor.createSource("shard", false, null);
+                })
+                .findSource("shard")
+                .id();
+        catalogs.update(editor -> editor.removeObject(droppedId));
+
+        Catalog recreated = new CatalogService(store).update(editor -> editor.createSource("shard", false, null));
+
+        assertThat(recreated.findSource("shard").id()).isGreaterThan(droppedId);
+    }
+
+    @Test
     void concurrentUpdatesAreAllKept() throws IOException {
         List<CatalogService> nodes =
                 List.of(new CatalogService(store), new CatalogService(store), new CatalogService(store));

@@ -10,6 +10,7 @@ final class Elections {
     private final ReplicatedLog node;
     private final GroupLog log;
     private final long timeoutNanos;
+    private final long leaderTimeoutNanos;
     private @Nullable Ballot ballot;
     private long deadlineNanos;
     private long leaderContactNanos;
@@ -22,6 +23,7 @@ final class Elections {
         this.node = node;
         this.log = log;
         timeoutNanos = node.getOptions().electionTimeoutNanos();
+        leaderTimeoutNanos = node.getOptions().getLeaderTimeoutNanos();
     }
 
     void onLeaderContact() {
@@ -29,7 +31,7 @@ final class Elections {
         yieldedToCandidate = false;
         supportedCandidateId = 0;
         leaderContactNanos = node.getNowNanos();
-        setDeadline(timeoutNanos + computeStaggerNanos());
+        setDeadline(leaderTimeoutNanos + computeStaggerNanos());
         completeForcedElection(false);
     }
 
@@ -187,7 +189,7 @@ final class Elections {
 
     private boolean hasLiveLeader() {
         return group.isLeader()
-                || (group.getLeaderId() != 0 && node.getNowNanos() - leaderContactNanos < timeoutNanos * 3 / 4);
+                || (group.getLeaderId() != 0 && node.getNowNanos() - leaderContactNanos < leaderTimeoutNanos * 3 / 4);
     }
 
     /** Lets preferred leaders campaign first, which also avoids split votes. */

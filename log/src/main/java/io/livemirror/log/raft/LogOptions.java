@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param budgetBytes the size of the live write-ahead log above which leaders refuse new data
  * @param maxEntryCount the number of live entries, whose headers are on the heap, above which they do the same
  * @param totalWindowBytes is divided among the groups; see {@link RaftGroup#getWindowBytes}
- * @param electionTimeoutNanos the shortest silence of a leader that starts an election
+ * @param electionTimeoutNanos how long an election may take, and a follower or a disk may be unresponsive
  */
 public record LogOptions(
         int segmentBytes, long budgetBytes, long maxEntryCount, long totalWindowBytes, long electionTimeoutNanos) {
@@ -33,6 +33,11 @@ public record LogOptions(
 
     public LogOptions withBudgetBytes(long newBudgetBytes) {
         return new LogOptions(segmentBytes, newBudgetBytes, maxEntryCount, totalWindowBytes, electionTimeoutNanos);
+    }
+
+    /** Returns the shortest silence of a leader that starts an election: three and a half heartbeat intervals. */
+    public long getLeaderTimeoutNanos() {
+        return getHeartbeatNanos() * 7 / 2;
     }
 
     /** Returns the interval of heartbeats, which is also the period of all other timers. */

@@ -52,7 +52,7 @@ class FailoverTest {
     @Test
     void pausedLeaderIsReplacedAndLeadsAgainLater() {
         leader.process.pause();
-        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_000L);
+        assertThat(measureMaximumLagMillis()).isBetween(350L, 500L);
 
         leader.process.resume();
         cluster.checkConvergence();
@@ -79,7 +79,11 @@ class FailoverTest {
         RaftGroup successor = servingFollower.findGroup(sender.sourceId);
         long term = successor.getTerm();
         leader.beginStopping();
-        cluster.waitUntil("the successor campaigns", () -> successor.getTerm() > term);
+        // waitUntil polls every 5 ms, in which the whole election can pass.
+        for (int stepCount = 0; stepCount < 100_000 && successor.getTerm() == term; stepCount++) {
+            scheduler.runFor(Scheduler.MILLISECOND / 100);
+        }
+        assertThat(successor.getTerm()).isGreaterThan(term);
         assertThat(successor.isLeader()).isFalse();
         successor.setTarget(new TargetMembership(List.of(1, 2, 3), List.of(2, 3), List.of(2, 3)));
 
