@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * interrupts and deoptimizes every thread that is inside a scan kernel.
  */
 public final class NativeMemory {
-    private static final int OS_PAGE_BYTES = 4096;
+    public static final int OS_PAGE_BYTES = 4096;
+
     /** A larger request would delay the lookups and log writes behind it, and Linux can truncate it. */
     private static final int LOAD_STEP_BYTES = 128 << 10;
 

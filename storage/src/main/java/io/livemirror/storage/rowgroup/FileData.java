@@ -42,7 +42,10 @@ public final class FileData extends RowData {
         NativeMemory.loadSegment(mapping.getSegment().asSlice(columnBytes));
         rowIds = RowIdMap.openMap(file.readSection(ROW_IDS_SECTION));
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).get(Layouts.INT, 0);
-        NativeMemory.adviseSegment(mapping.getSegment().asSlice(0, columnBytes), NativeMemory.Advice.NORMAL_ACCESS);
+        // The page that the columns share with the row ids stays marked for random access.
+        NativeMemory.adviseSegment(
+                mapping.getSegment().asSlice(0, columnBytes & -NativeMemory.OS_PAGE_BYTES),
+                NativeMemory.Advice.NORMAL_ACCESS);
     }
 
     /** Opens an object. The cache of a remote store may evict its columns whenever they have no reader. */

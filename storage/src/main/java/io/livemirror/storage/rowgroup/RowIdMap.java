@@ -13,7 +13,7 @@ import java.lang.foreign.MemorySegment;
 public final class RowIdMap {
     private static final int IDS_PER_WORD_SHIFT = 5;
     private static final int HEADER_LONG_COUNT = 3;
-    /** Gives {@link #getWordAddress} something to return for a write buffer. */
+    /** Gives {@link #getWordAddress} something to return for consecutive ids. */
     private static final MemorySegment NO_WORDS =
             Arena.global().allocate(Long.BYTES).asSlice(0, 0);
 
@@ -45,11 +45,13 @@ public final class RowIdMap {
 
     /** Opens the result of {@link #encodeRowIds} in native memory. */
     static RowIdMap openMap(MemorySegment content) {
-        return new RowIdMap(
-                Layout.values()[(int) content.getAtIndex(Layouts.LONG, 0)],
-                content.getAtIndex(Layouts.LONG, 1),
-                (int) content.getAtIndex(Layouts.LONG, 2),
-                content.asSlice(HEADER_LONG_COUNT * Long.BYTES));
+        Layout layout = Layout.values()[(int) content.getAtIndex(Layouts.LONG, 0)];
+        long firstRowId = content.getAtIndex(Layouts.LONG, 1);
+        int rowCount = (int) content.getAtIndex(Layouts.LONG, 2);
+        // Lookups touch the address of the words even if there are none, which must not read the file.
+        return layout == Layout.CONSECUTIVE
+                ? createConsecutive(firstRowId, rowCount)
+                : new RowIdMap(layout, firstRowId, rowCount, content.asSlice(HEADER_LONG_COUNT * Long.BYTES));
     }
 
     /** Encodes {@code rowIds}, which are ascending and at least one, as the layout, the first id, the count and words. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.vector.Vectors;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +23,16 @@ class RowIdMapTest {
         try (Arena arena = Arena.ofConfined()) {
             assertMap(
                     RowIdMap.openMap(arena.allocateFrom(ValueLayout.JAVA_BYTE, RowIdMap.encodeRowIds(rowIds))), rowIds);
+        }
+    }
+
+    @Test
+    void lookupOfConsecutiveIdsDoesNotTouchTheFile() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment section =
+                    arena.allocateFrom(ValueLayout.JAVA_BYTE, RowIdMap.encodeRowIds(new long[] {7, 8, 9}));
+            assertThat(RowIdMap.openMap(section).getWordAddress(8))
+                    .isEqualTo(RowIdMap.createConsecutive(0, 1).getWordAddress(0));
         }
     }
 
