@@ -30,6 +30,12 @@ public final class QueryTask {
     private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 1_500, 2_000};
     private static final long[] DEFAULT_DELAY_MILLIS = {2, 500, 1_500, 2_000, 2_500};
 
+    /** Ordinary scans are at this level. The oldest goes first, because alternating would make all of them finish late. */
+    private static final int AGING_LEVEL = 2;
+
+    private static final int AGING_DIVISOR = 32;
+
+    private final long createdNanos = System.nanoTime();
     private final QueryScheduler scheduler;
     private final boolean hasFreshnessLimit;
     private final AtomicLong runNanos = new AtomicLong();
@@ -243,12 +249,19 @@ public final class QueryTask {
     }
 
     /** Returns how long this task's requests may wait behind newer ones. It grows with the task's CPU time. */
-    long getDelayNanos() {
+    long getDelayNanos(long nowNanos) {
         long runMillis = TimeUnit.NANOSECONDS.toMillis(runNanos.get());
         int level = 0;
         while (level < LEVEL_END_MILLIS.length && runMillis >= LEVEL_END_MILLIS[level]) {
             level++;
         }
-        return TimeUnit.MILLISECONDS.toNanos((hasFreshnessLimit ? FRESH_DELAY_MILLIS : DEFAULT_DELAY_MILLIS)[level]);
+        long delayNanos =
+                TimeUnit.MILLISECONDS.toNanos((hasFreshnessLimit ? FRESH_DELAY_MILLIS : DEFAULT_DELAY_MILLIS)[level]);
+        if (hasFreshnessLimit || level != AGING_LEVEL) {
+            return delayNanos;
+        }
+        return Math.max(
+                TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS[level - 1]),
+                delayNanos - (nowNanos - createdNanos) / AGING_DIVISOR);
     }
 }

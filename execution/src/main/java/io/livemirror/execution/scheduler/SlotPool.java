@@ -100,7 +100,7 @@ final class SlotPool {
         if (first == null || first.task == task) {
             return false;
         }
-        long delayNanos = task.getDelayNanos();
+        long delayNanos = task.getDelayNanos(nowNanos);
         boolean mayPreempt = first.delayNanos < delayNanos || nowNanos - thread.sliceStartNanos > TIME_SLICE_NANOS;
         return mayPreempt && first.deadlineNanos - nowNanos < delayNanos;
     }

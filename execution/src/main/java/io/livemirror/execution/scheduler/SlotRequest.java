@@ -17,7 +17,8 @@ final class SlotRequest {
         this.task = task;
         this.body = body;
         this.thread = thread;
-        delayNanos = task.getDelayNanos();
-        deadlineNanos = System.nanoTime() + delayNanos;
+        long nowNanos = System.nanoTime();
+        delayNanos = task.getDelayNanos(nowNanos);
+        deadlineNanos = nowNanos + delayNanos;
     }
 }

@@ -130,6 +130,28 @@ final class QuerySchedulerTest {
     }
 
     @Test
+    void scanGainsUrgencyWithAgeButStaysBehindDashboards() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask scan = scheduler.createTask(false);
+            long startNanos = System.nanoTime();
+            CompletableFuture.runAsync(
+                            () -> {
+                                while (scan.getDelayNanos(startNanos)
+                                        <= Duration.ofMillis(500).toNanos()) {
+                                    scan.yieldSlot();
+                                }
+                            },
+                            scan::start)
+                    .join();
+            long youngDelayNanos = scan.getDelayNanos(startNanos);
+            assertThat(scan.getDelayNanos(startNanos + Duration.ofSeconds(16).toNanos()))
+                    .isEqualTo(youngDelayNanos - Duration.ofMillis(500).toNanos());
+            assertThat(scan.getDelayNanos(startNanos + Duration.ofHours(1).toNanos()))
+                    .isEqualTo(Duration.ofMillis(500).toNanos());
+        }
+    }
+
+    @Test
     void throttleRemovesSlotsWhileThreadsWaitForCoresAndRestoresThem() {
         SlotPool pool = new SlotPool(16, _ -> {});
         BackgroundThrottle throttle = new BackgroundThrottle(pool);
