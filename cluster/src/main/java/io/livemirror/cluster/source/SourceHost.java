@@ -161,6 +161,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         return call(() -> node.getLog().getWrittenBytes());
     }
 
+    /** Returns the total duration of the log writes that took 20 ms or more. */
+    public Duration getLogStallTime() {
+        return Duration.ofNanos(call(() -> node.getLog().getStallNanos()));
+    }
+
     /**
      * Makes this node the only voter and the leader of a source that has lost its quorum for good. The other members
      * then rejoin from it. Saved transactions that only unreachable members hold are lost.

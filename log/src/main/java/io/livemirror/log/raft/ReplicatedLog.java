@@ -145,6 +145,11 @@ public final class ReplicatedLog implements Closeable {
         return wal.getLiveBytes();
     }
 
+    /** Returns the total duration of the writes that took 20 ms or more. */
+    public long getStallNanos() {
+        return writeDelays.getStallNanos();
+    }
+
     public long getWrittenBytes() {
         return wal.getWrittenBytes();
     }

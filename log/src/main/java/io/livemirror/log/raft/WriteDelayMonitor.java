@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class WriteDelayMonitor {
     private static final long PERIOD_NANOS = 1_000_000_000;
     private static final int PERIOD_COUNT = 5;
+    private static final long STALL_NANOS = 20_000_000;
 
     private final long[] periodDelayNanos = new long[PERIOD_COUNT];
     private int periodIndex;
@@ -16,6 +17,7 @@ final class WriteDelayMonitor {
     private double durationSum;
     private double squareSum;
     private long delayNanos;
+    private long stallNanos;
 
     WriteDelayMonitor(long nowNanos) {
         periodStartNanos = nowNanos;
@@ -24,6 +26,12 @@ final class WriteDelayMonitor {
     void recordWrite(long durationNanos) {
         durationSum += (double) durationNanos;
         squareSum += (double) durationNanos * (double) durationNanos;
+        stallNanos += durationNanos >= STALL_NANOS ? durationNanos : 0;
+    }
+
+    /** Returns the total duration of the writes that took 20 ms or more. */
+    long getStallNanos() {
+        return stallNanos;
     }
 
     /** Ends the current period if it is due. One without writes counts as 0, so an idle node's estimate expires. */

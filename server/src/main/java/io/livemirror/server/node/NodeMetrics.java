@@ -70,6 +70,11 @@ final class NodeMetrics {
         addGauge("log.bytes", "Write-ahead log that no checkpoint has released", Tags.empty(), host.getLogBytes());
         addCounter(
                 "log.written.bytes", "Bytes written to the write-ahead log", Tags.empty(), host.getLogWrittenBytes());
+        addCounter(
+                "log.stall.seconds",
+                "Total duration of the log writes that took 20 ms or more",
+                Tags.empty(),
+                host.getLogStallTime().toNanos() / 1e9);
         host.getLocalSourceStatuses().forEach(status -> sampleSource(catalog, status));
         sampleTables(catalog);
         sampleMemory();

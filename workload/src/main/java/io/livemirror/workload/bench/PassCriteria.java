@@ -111,6 +111,7 @@ record PassCriteria(TimeWindow window, Report report) {
         report.putFigure("node_cores", monitor.computeRate(window, ResourceSample::cpuSeconds));
         report.putFigure("client_cores", monitor.computeRate(window, ResourceSample::clientCpuSeconds));
         report.putFigure("log_bytes_per_change", monitor.computeRate(window, ResourceSample::logBytes) / changeRate);
+        report.putFigure("log_stall_percent", 100 * monitor.computeRate(window, ResourceSample::logStallSeconds));
         report.putFigure(
                 "disk_write_bytes_per_change",
                 monitor.computeRate(window, ResourceSample::diskWriteBytes) / changeRate);

@@ -126,6 +126,10 @@ final class ResourceMonitor implements AutoCloseable {
                 metrics.stream()
                         .mapToDouble(text -> sumValues(text, "livemirror_log_written_bytes_total"))
                         .sum(),
+                metrics.stream()
+                        .mapToDouble(text -> sumValues(text, "livemirror_log_stall_seconds_total"))
+                        .average()
+                        .orElse(Double.NaN),
                 cluster == null
                         ? Double.NaN
                         : processes.stream()

@@ -5,6 +5,7 @@ package io.livemirror.workload.bench;
  *
  * @param cpuSeconds cumulative, like {@code clientCpuSeconds}, {@code logBytes}, {@code diskWriteBytes} and {@code rewriteCount}
  * @param memoryBytes the resident anonymous memory of the node that has the most
+ * @param logStallSeconds the cumulative duration of slow log writes, as a mean over the nodes
  * @param diskBytes the size of all the cluster's files
  * @param backlogRowCount the dead rows of the large tables in excess of half their live rows
  */
@@ -14,6 +15,7 @@ record ResourceSample(
         double clientCpuSeconds,
         double memoryBytes,
         double logBytes,
+        double logStallSeconds,
         double diskWriteBytes,
         double diskBytes,
         double liveRowCount,
