@@ -138,9 +138,12 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
         }
     }
 
-    /** Returns a meaningless value that depends on the cache lines of a row's offset and of its first byte. */
-    long touchValue(int rowIndex) {
-        return data.get(Layouts.BYTE, getPrefixOffset() + prefixLength + getSuffixStart(rowIndex));
+    int getOffsetPosition(int rowIndex) {
+        return NullBitmaps.computeByteSize(rowCount, statistics) + rowIndex * width;
+    }
+
+    long getSuffixPosition(int rowIndex) {
+        return getPrefixOffset() + prefixLength + getSuffixStart(rowIndex);
     }
 
     private long getPrefixOffset() {
@@ -151,7 +154,7 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
         if (width == 0) {
             return rowIndex * (int) statistics.maximum();
         }
-        int offset = NullBitmaps.computeByteSize(rowCount, statistics) + rowIndex * width;
+        int offset = getOffsetPosition(rowIndex);
         return width == Short.BYTES
                 ? Short.toUnsignedInt(data.get(Layouts.SHORT, offset))
                 : data.get(Layouts.INT, offset);

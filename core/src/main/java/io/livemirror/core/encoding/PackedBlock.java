@@ -60,9 +60,8 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         gatherNulls(rowIndexes, from, to, target, offset);
     }
 
-    /** Returns a meaningless value that depends on the cache line of a row's value. */
-    long touchValue(int rowIndex) {
-        return width == 0 ? 0 : data.get(Layouts.BYTE, getValueOffset() + (long) rowIndex * width);
+    long getValuePosition(int rowIndex) {
+        return getValueOffset() + (long) rowIndex * width;
     }
 
     void gatherNulls(int[] rowIndexes, int from, int to, VectorBuffer target, int offset) {

@@ -1,17 +1,22 @@
 package io.livemirror.core.encoding;
 
+import java.lang.foreign.MemorySegment;
+import org.agrona.UnsafeApi;
+
 /**
  * Reads rows that are mostly in different blocks. It opens all their blocks, then loads their packed values in a short
  * loop in which the cache misses overlap, and only then decodes them. For one thread.
  */
 public final class ScatteredGather {
     private final ColumnBlock[] blocks;
+    private final long[] addresses;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that only fill the cache.
     private long touchedBits;
 
     public ScatteredGather(int maxRowCount) {
         blocks = new ColumnBlock[maxRowCount];
+        addresses = new long[maxRowCount];
     }
 
     /** Appends the first {@code count} of the ascending {@code rowIndexes} of {@code column} to {@code target}. */
@@ -40,17 +45,41 @@ public final class ScatteredGather {
         return (rowIndexes[first] ^ rowIndexes[second]) >>> EncodedColumn.BLOCK_SHIFT == 0;
     }
 
+    /** A string takes two rounds: its offset, and then its bytes. */
     private void touchValues(int[] rowIndexes, int count) {
-        long bits = 0;
+        int addressCount = 0;
         for (int index = 0; index < count; index++) {
             int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;
             if (blocks[index] instanceof PackedBlock packed) {
-                bits += packed.touchValue(rowIndex);
+                addressCount = addAddress(addressCount, packed.data(), packed.getValuePosition(rowIndex));
             } else if (blocks[index] instanceof DictionaryBlock coded) {
-                bits += coded.codes().touchValue(rowIndex);
+                addressCount = addAddress(
+                        addressCount, coded.codes().data(), coded.codes().getValuePosition(rowIndex));
             } else if (blocks[index] instanceof BytesBlock bytes) {
-                bits += bytes.touchValue(rowIndex);
+                addressCount = addAddress(addressCount, bytes.data(), bytes.getOffsetPosition(rowIndex));
             }
+        }
+        touchAddresses(addressCount);
+        addressCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (blocks[index] instanceof BytesBlock bytes) {
+                long position = bytes.getSuffixPosition(rowIndexes[index] & EncodedColumn.BLOCK_MASK);
+                addressCount = addAddress(addressCount, bytes.data(), position);
+            }
+        }
+        touchAddresses(addressCount);
+    }
+
+    /** Returns the new number of addresses. */
+    private int addAddress(int addressCount, MemorySegment data, long position) {
+        addresses[addressCount] = data.address() + position;
+        return data.isNative() && position < data.byteSize() ? addressCount + 1 : addressCount;
+    }
+
+    private void touchAddresses(int addressCount) {
+        long bits = 0;
+        for (int index = 0; index < addressCount; index++) {
+            bits += UnsafeApi.getByte(addresses[index]);
         }
         touchedBits = bits;
     }

@@ -31,6 +31,7 @@ final class ColumnMapper {
     private final int sentVersion;
     private final byte[] operations;
     private final boolean validates;
+    private boolean @Nullable [] insertFlags;
 
     ColumnMapper(TableSchema schema, int sentVersion, byte[] operations, boolean validates) {
         this.schema = schema;
@@ -72,7 +73,9 @@ final class ColumnMapper {
     private SentColumn mapColumn(SentColumn sent, ColumnSchema column, int rowCount) {
         if (validates) {
             validateAbsentValues(sent, column, rowCount);
-            validateValues(sent, column, rowCount);
+            if (!ColumnPrechecks.isKnownValid(sent.type(), sent.vector(), rowCount)) {
+                validateValues(sent, column, rowCount);
+            }
         }
         if (sent.type().equals(column.type())) {
             return sent;
@@ -139,6 +142,13 @@ final class ColumnMapper {
     }
 
     private boolean[] findInsertRows(int rowCount) {
+        if (insertFlags == null) {
+            insertFlags = flagInsertRows(rowCount);
+        }
+        return insertFlags;
+    }
+
+    private boolean[] flagInsertRows(int rowCount) {
         boolean[] isInsert = new boolean[rowCount];
         int rowIndex = 0;
         for (byte operation : operations) {
