@@ -228,3 +228,5 @@ SELECT '012'::text::bit(2)::int
 SELECT id::bit(4)::int FROM a -- unsupported
 SELECT id FROM a WHERE k * 2 NOT IN (k + id / 0, -1, NULL)
 SELECT id, k IN (id / 0, 0, 1, 2, 3, 4, 5), x NOT IN (y, 1, k, 2) FROM a
+SELECT CASE 1 WHEN 2 THEN avg(DISTINCT 1 / 0) END, coalesce(1, count(1 / 0)), count(*) FROM a
+SELECT sum(1 / 0) FROM empty

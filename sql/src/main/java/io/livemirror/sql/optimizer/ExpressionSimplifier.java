@@ -31,8 +31,10 @@ final class ExpressionSimplifier {
 
     private ExpressionSimplifier() {}
 
+    /** Simplifies all operators but aggregations. A call that only a removed branch reads must be pruned before it fails. */
     static LogicalNode simplifyPlan(LogicalNode plan) {
         return plan.rewriteBottomUp(node -> switch (node.getOperator()) {
+            case LogicalOperator.Aggregate _ -> node;
             case Filter filter -> node.getInput().addFilter(simplifyConjuncts(filter.conjuncts()));
             case Join join ->
                 new LogicalNode(
@@ -49,11 +51,19 @@ final class ExpressionSimplifier {
                 new LogicalNode(
                         OperatorRewriter.mapExpressions(function, ExpressionSimplifier::simplifyOperands),
                         node.getInputs());
-            case LogicalOperator operator ->
-                new LogicalNode(
-                        OperatorRewriter.mapExpressions(operator, ExpressionSimplifier::simplifyExpression),
-                        node.getInputs());
+            default -> simplifyOperator(node);
         });
+    }
+
+    static LogicalNode simplifyAggregates(LogicalNode plan) {
+        return plan.rewriteBottomUp(
+                node -> node.getOperator() instanceof LogicalOperator.Aggregate ? simplifyOperator(node) : node);
+    }
+
+    private static LogicalNode simplifyOperator(LogicalNode node) {
+        return new LogicalNode(
+                OperatorRewriter.mapExpressions(node.getOperator(), ExpressionSimplifier::simplifyExpression),
+                node.getInputs());
     }
 
     static List<Expression> simplifyConjuncts(List<Expression> conjuncts) {

@@ -16,7 +16,8 @@ public final class Optimizer {
         plan = ExpressionSimplifier.simplifyPlan(ColumnPruner.prunePlan(plan, outputs));
         plan = new Decorrelator(allocator).decorrelatePlan(plan);
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
-        plan = new DistinctAggregateRewriter(allocator).rewritePlan(ColumnPruner.prunePlan(plan, outputs));
+        plan = ExpressionSimplifier.simplifyAggregates(ColumnPruner.prunePlan(plan, outputs));
+        plan = new DistinctAggregateRewriter(allocator).rewritePlan(plan);
         plan = new OrderedSetRewriter(allocator).rewritePlan(plan);
         CardinalityEstimator estimator = new CardinalityEstimator();
         EagerAggregation aggregation = new EagerAggregation(allocator, estimator);
