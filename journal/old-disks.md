@@ -39,7 +39,7 @@ the test now fixes that order and keeps the bound.
 ## Rule removal
 
 Each rule was removed from the production code in turn, and the tests were run. The table names one test that failed.
-Nine of the 30 removals at first failed nothing, and got the tests below, except for the last row.
+Nine of the 30 removals at first failed nothing, and got the tests below.
 
 | Rule removed | Failing test |
 | --- | --- |
@@ -69,7 +69,29 @@ Nine of the 30 removals at first failed nothing, and got the tests below, except
 | The log's budget causes backpressure | `LogRetentionTest.objectStoreOutageCausesBackpressureAtTheBudgetAndNoLoss` |
 | Lag covers the oldest excluded entry after a clock jump | `WatermarkTest.backwardJumpOfAllClocksIsReportedAsLagUntilTheyCatchUp` |
 | Lag covers the last contact | `WatermarkTest.lagCountsTheLastContactAfterABackwardJump` |
-| A checkpoint is cut at a transaction boundary | None. A cut inside a transaction is harmless here: the transaction is already saved, its rows are above the watermark, and replay continues with the next fragment. |
+| A checkpoint is cut at a transaction boundary | `SimulationTest`, invariant `CHECKPOINT_IS_AT_A_TRANSACTION_BOUNDARY`, in 6 of its 100 seeds |
+
+The rules of storage and of queries were removed later in the same way:
+
+| Rule removed | Failing test |
+| --- | --- |
+| A checkpoint seals and holds the write buffers; it holds the table errors | `CheckpointTest.tableWithACorruptFileUploadsNothingUntilItIsReloaded` (both) |
+| It holds the chain entries; the timestamp-to-row-id map; the horizon | `RewriteRaceTest.losesNoDeletion` (all three) |
+| It references only committed files and its own term's | `CheckpointTest.letsTheFollowerTakeOverWithoutUploadingCommittedFilesAgain` |
+| Deletion spares the uploads in progress | `CheckpointTest.deletesNothingForACheckpointThatIsNotCommitted` |
+| The horizon is monotonic | `ModelBasedTest.matchesOracleAtEveryReadableSnapshot` |
+| The horizon is at most the watermark | `ReplayTest.refusesPinsOutsideTheReadableTimestamps` |
+| A file is adopted only once the horizon has reached it | `CheckpointTest.deletesNothingForACheckpointThatIsNotCommitted` |
+| A pin needs an applied timestamp; one below the horizon is refused | `ReplayTest.refusesPinsOutsideTheReadableTimestamps` (both) |
+| The gateway retries a refused pin | `SnapshotRulesTest.choosesNewSnapshotWhenEveryHorizonHasPassedTheFirst` |
+| A released pin's set merges into the next older one | `GarbageCollectionTest.keepsOverlappingPinsExactWithoutMemoryOrDelayingMaintenance` |
+| Scans respect a truncation's floor | `ReplayTest.reportsMissingDataUntilTheTableIsReloaded` |
+| The index respects it | `ModelBasedTest.matchesOracleAtEveryReadableSnapshot` |
+| A new source joins only at the gateway's timestamp | `SnapshotRulesTest.namesSourceThatIsNotReadyUnlessItIsStaged` |
+| Ids are never reused | `CatalogServiceTest.idOfADroppedSourceIsNotReused`, which was added for it |
+
+Four clauses were not removed: that index runs omit only rows dead at the cut, that adoption splits row groups, that a
+missing file fails its fragment, and that catalog versions are never deleted.
 
 Refusing the frames of an earlier connection has no line to remove, because a source has one stream at a time.
 `IngestRulesTest.newConnectionAbandonsTheFragmentsAndRefusesTheFramesOfTheEarlierOne` checks it.
@@ -81,4 +103,7 @@ million checked snapshots, 1.0 million leaderships and 790,000 restores from a c
 
 At 7fef24c, whose faults have another schedule, the same seeds had no safety violation, and two did not converge (19457
 and 24098). In both, one node lost its disk in the first second of a source, while another member had not yet synced
-anything. That looks like two empty disks, so the source waits for the operator. We left the rule and the check as they are.
+anything. That looks like two empty disks, so the source waits for the operator. The fix has two parts. A confirmed member has lost nothing, so it no
+longer counts as an empty disk. And a node is ready only once it has synced an entry of each source, so "one lost disk at a
+time, after the previous recovery" holds from a source's start. Later changes altered every seed's schedule, so
+`FailoverTest.diskCanBeLostAsSoonAsANewSourceIsReady` constructs the case.

@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
 
 /** A growing, block-aligned native buffer for direct I/O. One thread at a time uses it. */
 final class BlockBuffer {
+    /** Reading a whole segment at once would fill the device's queue, and delay the log writes of other processes. */
+    private static final int MAX_READ_BYTES = 1 << 20;
+
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     /** Returns a cleared buffer whose limit is {@code byteCount} rounded up to whole blocks. */
@@ -24,7 +27,12 @@ final class BlockBuffer {
     /** Returns the blocks of {@code file} that hold {@code byteCount} bytes from the aligned {@code offset}. */
     ByteBuffer read(DiskFile file, int offset, int byteCount) throws IOException {
         ByteBuffer target = prepare(byteCount);
-        file.read(offset, target);
+        int alignedBytes = target.limit();
+        while (target.position() < alignedBytes) {
+            file.read(
+                    offset + target.position(),
+                    target.limit(Math.min(alignedBytes, target.position() + MAX_READ_BYTES)));
+        }
         return target.flip();
     }
 }

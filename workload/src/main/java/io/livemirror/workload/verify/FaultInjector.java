@@ -110,9 +110,8 @@ final class FaultInjector {
         LocalCluster nodes = faults.getNodes();
         switch (fault) {
             case KILL -> {
-                long leadershipCount = countLeaderships(victimNodeId);
                 killAndRestart(nodes);
-                awaitLeaderships(victimNodeId, leadershipCount);
+                awaitLeaderships(victimNodeId);
             }
             case PAUSE -> {
                 faults.sendSignal(victimNodeId, "STOP");
@@ -161,14 +160,13 @@ final class FaultInjector {
                 killAndRestart(nodes);
             }
             case ROLLING_RESTART -> {
-                long lastLeadershipCount = countLeaderships(ManagedCluster.NODE_COUNT);
                 for (victimNodeId = 1; victimNodeId <= ManagedCluster.NODE_COUNT; victimNodeId++) {
                     nodes.stopNode(victimNodeId);
                     restartVictim(nodes);
                     awaitRecovery();
                     Thread.sleep(interval);
                 }
-                awaitLeaderships(ManagedCluster.NODE_COUNT, lastLeadershipCount);
+                awaitLeaderships(ManagedCluster.NODE_COUNT);
             }
             case REDELIVERY, BACKLOG -> throw new IllegalArgumentException("fault=" + fault + " concerns no node");
         }
@@ -239,10 +237,14 @@ final class FaultInjector {
     }
 
     /** Extends the fault's window over the return of the leaderships. A node that stays slow does not get them back. */
-    private void awaitLeaderships(int nodeId, long expectedCount) throws SQLException, InterruptedException {
+    private void awaitLeaderships(int nodeId) throws SQLException, InterruptedException {
         long deadlineMicros = Timestamps.getCurrentMicros() + Timestamps.toMicros(REBALANCE_TIMEOUT);
-        while (countLeaderships(nodeId) < expectedCount && Timestamps.getCurrentMicros() < deadlineMicros) {
-            Thread.sleep(Duration.ofSeconds(1));
+        long previousCount = 0;
+        long count = countLeaderships(nodeId);
+        while ((count == 0 || count > previousCount) && Timestamps.getCurrentMicros() < deadlineMicros) {
+            Thread.sleep(STABLE_PERIOD);
+            previousCount = count;
+            count = countLeaderships(nodeId);
         }
     }
 

@@ -100,8 +100,9 @@ class LeaderChoiceTest {
         preferred.maximumWriteNanos = SLOW_WRITE_NANOS;
         cluster.waitUntil("the slow node leads nothing", () -> countPreferredLeaderships() == 0);
         cluster.senders.forEach(sender -> cluster.finishSource(sender.sourceId));
-        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
         cluster.senders.forEach(SimulatedSender::stop);
+        scheduler.runFor(15 * Scheduler.SECOND);
+        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
         cluster.waitUntil("the leaderships return", cluster::isSettled);
     }
 
