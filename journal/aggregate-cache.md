@@ -41,10 +41,43 @@ row is a cache and TLB miss of 15 to 30 ns, and a scanned row costs 0.1 to 1.5 n
 some group's maximum in every refresh. The cached cost does not grow with the rows that do not change, so the gain grows
 with the table.
 
+## Scattered reads
+
+At 3.5 M changes/s a dashboard cost about 30 ms of CPU per node, two thirds of it for the values of deleted rows. Four ways to read
+them were chosen at random for each row group in one run, so one profile compares them (samples of 2 ms):
+
+| Method | Samples |
+| --- | --- |
+| Dense deletions as a bitmap through the vector filters (0ddd0d4) | 1,021 |
+| Sort through a bitmap, then gather | 1,006, of which 152 sort |
+| The same, after a tight loop that touches each value | 928 |
+| Counting sort by block and the touching loop; the bitmap from 64 rows per block | 935, of which 26 sort |
+
+**Wrong guess: the misses do not overlap.** The touching loop took as long as the loads that it replaced, which points to page table
+walks. Only the counting sort is kept. Huge pages for files need 2 MiB writes: in a C test they took a random read from 22-24 to
+12-19 ns, but writing 1 GiB took 4.1 to 4.5 s instead of 0.4.
+
+## Refreshing ahead
+
+Since that work cannot be made cheap, it was moved. A node predicts a periodic query's next run, and corrects its partials 150 ms
+earlier at low priority. Samples on one node in 10 s, over 200 M rows on a busy machine:
+
+| | In the query | In refreshes |
+| --- | --- | --- |
+| Without | 6,030 | |
+| With | 3,107 | 4,354 |
+
+The query's share halves, and the total rises by a quarter. The guess was a sixth: sparse deletions share fewer pages, and each row
+group costs about 12 µs however little has changed.
+
+`min` and `max` keep a group's four best values, so that deleting its maximum seldom causes a scan, and a repeated aggregate waits
+briefly for the replica that has its partials. Neither was measured by itself.
+
 ## Not built
 
 - A log of each row group's deleted values, shared by all dashboards, would read each deleted row once instead of once per
   query. Scattered reads are a third of the query CPU under the benchmark, which bounds the gain. Filled in pieces
   small enough to be current, it would read every queried column of every deleted row, at an estimated 700 ns per row against
   560 ns for today's twenty queries, which read their other columns only for the rows that pass.
-- Keeping each group's two highest values would make the rescans for `max` much rarer.
+- A total over the row groups that have not changed. In the benchmark every file loses rows every second, so it would be rebuilt in
+  each run. It would help a large table whose old files never change.

@@ -48,3 +48,9 @@ Fault runs at commit 22e13df gave no wrong answer, and gaps of 170 to 375 ms at 
 expected the worst gap to come at the end of the fault: every gateway sent fragments to the restarted node at once, its code
 was still interpreted, and all queries stalled for 1.8 to 2.5 s. Avoiding the node for a while is not enough, because only
 queries warm it. Gateways therefore send it copies of fragments and discard the results, which also fills its aggregate cache.
+
+## Pins after a restart
+
+A restarted replica cannot take over a lease. It restores the newest checkpoint, whose files no longer hold the rows that died before
+it. Every lease would have to keep an older checkpoint, its files and the log since then, for as long as a cursor is open. That was not
+built, so a rolling restart still ends a cursor or a transaction that outlives the restarts of both replicas.

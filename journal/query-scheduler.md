@@ -47,6 +47,43 @@ An unprivileged process cannot raise a priority again, so a thread is lowered on
 threads are pooled by priority. A new thread inherits its creator's priority. A test found that low threads were creating
 "normal" ones, which is why a separate thread starts those.
 
+## Sixty scans beside the change load
+
+At 3.5 M changes/s, `--scenario concurrent-scans` gave a p99 lag of 143 ms, a dashboard p50 of 556 ms and 440 refusals. Each
+thread's CPU time and run queue wait, from `/proc/PID/task/*/schedstat`, and a profile showed four causes.
+
+- **Nice values did not apply between nodes.** Each local node had its own session, and Linux's autogroups give each session
+  the same weight. One node's scans competed as equals with another's replay. Temporary clusters now share a session.
+- **Dashboards and scans shared the slots**, and a dashboard's helpers had nice 10 like the scans. They now have separate pools.
+- **A low priority does not keep cores free.** Replay threads waited 7.6 cores' worth of time for 5.6 cores of work. The
+  background pool now shrinks while its own threads wait for cores. That signal needs no knowledge of the other processes, and
+  unlike elapsed time minus CPU time it ignores waits for I/O.
+- **One kernel allocated every vector.** In one run, the masked Vector API addition of `countGroup` was compiled without its
+  intrinsic. It was 16% of the dashboards' CPU, and young collections ran about ten times a second. It is now a plain loop.
+
+Consecutive 10 s phases of one run over 200 M rows, after those changes, on an otherwise idle but slow 32-core machine without
+AVX-512. The tables grew meanwhile, so later phases are at a disadvantage.
+
+| Background slots per node | Lag p50 / p99 (ms) | Dashboard p50 / p99 (ms) | Replay's run queue wait (cores) |
+| --- | --- | --- | --- |
+| No scans | 17 / 56 | 16 / 47 | 3.2 |
+| Adaptive, from 12 down to 2; two phases | 20 / 41; 21 / 65 | 20 / 155; 22 / 488 | 5.4; 7.1 |
+| 12 | 64 / 257 | 59 / 291 | 13.0 |
+| 4 | 33 / 146 | 35 / 166 | 10.1 |
+| 2 | 30 / 80 | 30 / 93 | 9.3 |
+| 8, with the existing threads moved to `SCHED_IDLE` | 43 / 253 | 42 / 344 | 9.4 |
+
+**`SCHED_IDLE` was no better, and is dangerous.** Threads took up to 113 ms to reach a safepoint, which stops replay, and an
+unprivileged process cannot raise such a thread again. With 12 slots at nice 10 it was up to 123 ms. The twelve longest waits all fell
+in those two phases.
+
+Four later changes were measured only together: dashboards stay in the foreground for 200 ms
+instead of 50, on a third of the slots; their [refreshes](aggregate-cache.md#refreshing-ahead) run in the background; foreground
+threads have a 1 ms time slice; and the oldest scan goes first.
+
+**Wrong guess: deadlines of 20 and 100 ms order dashboards before scans.** With 60 scans waiting, every deadline was in the past, so
+the order was that of arrival and a cold dashboard took 1 to 4 s. The steps now exceed a round of the queue.
+
 ## Fixed cost of a query
 
 `SELECT count(*), sum(a), sum(b)` over 48 sources of 500 rows on 3 idle nodes, through `pgbench -M prepared`, on 4 shared
@@ -60,3 +97,24 @@ cores. CPU is that of all three processes, minus their idle rate.
 The aim was 1 ms at 200/s, so that is a miss. The profile is flat. A probe is one message to each other node and one
 back: it takes no lease, and its batch and end share a message. Writing the plan with Jackson was 10% of the query threads'
 samples, so both ends now cache the encoded form.
+
+### Fewer messages
+
+On 100 nodes, a probe that took over 100 ms also sent a lease, polls and a release to every node, which made the next one slower.
+Every gateway also asked every node for table statistics, in JSON, once a second. Now a fragment over small tables goes to a greedy
+cover of the nodes, its plan is a 16-byte key, the gateway wakes once for all results, finished sources take no lease, and the
+statistics interval grows with the node count.
+
+The same probe at 210/s through all three gateways, with both versions running at once on 8 cores each of a busy machine:
+
+| Version | Fragments sent per probe | CPU per probe, all nodes | Back to back, 6 connections |
+| --- | --- | --- | --- |
+| 0.1.0 | 2 | 2.5 ms | 3,250/s |
+| Now | 1 | 2.1 ms | 3,610/s |
+
+That is far from the aim of several times less. A third of the CPU is the seven wake-ups of a probe, and the rest is flat and runs
+with cold caches. Running a tiny fragment on the network thread would save two wake-ups. It was not built, because even a tiny scan can
+block on a page fault or an object store read, and that thread also answers the polls that detect a failed node.
+
+**Small is decided by row counts, not by measured CPU time.** A cached dashboard over a huge table is also cheap. Moving it to other
+replicas would make it scan, look expensive, and move back.

@@ -56,6 +56,11 @@ over 5 M rows, which take 100 ms together when warm:
 | Also `BackgroundCompilation=false` for them | 1,010 to 1,040; not kept |
 | Not inlined, low thresholds, and run at start-up for 0.6 s of CPU | 350 |
 
+The start-up run was not awaited, and on a busy machine its kernels stayed in the C2 queue for over 20 s, because the queue prefers
+methods that are called often and an uncompiled kernel is slow. A restarted node now waits up to 10 s for it. With 8 M rows on 8
+cores, `cluster start` took 8.5 s, the first query 154 ms and the second 41 ms. On 4 cores that other work saturated, the timeout
+expired and the first query still took 4.5 s.
+
 ## What failed
 
 - **Software prefetch.** The compress kernels wait for memory at about 8 GB/s. Touching one byte per page of the next 16
