@@ -1,6 +1,5 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -8,20 +7,17 @@ import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
 import io.livemirror.execution.scan.PinnedSource;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of aggregation for the executor. */
 public final class Aggregations {
     private Aggregations() {}
 
-    /** A partial step passes states that it cannot reduce to {@code earlyOutput}, while it consumes its input. */
-    public static BlockingOperator create(Aggregate node, Supplier<BatchSink> earlyOutput, OperatorContext context) {
+    public static BlockingOperator create(Aggregate node, OperatorContext context) {
         return new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()),
                 node.step() == Step.FINAL,
                 node.step() == Step.PARTIAL,
-                node.step() == Step.PARTIAL ? earlyOutput : null,
                 context);
     }
 
@@ -43,11 +39,7 @@ public final class Aggregations {
             context.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
         }
         BlockingOperator merger = new HashAggregation(
-                AggregateLayout.of(node, context.getEvaluationContext()),
-                true,
-                node.step() == Step.PARTIAL,
-                null,
-                context);
+                AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
         CachedScan scan = new CachedScan(query, cached, sources, context);
         context.expectRows(scan.countRows());
         context.runPipeline(scan, merger::createSink);

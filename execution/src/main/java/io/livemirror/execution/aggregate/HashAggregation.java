@@ -9,15 +9,13 @@ import io.livemirror.execution.operator.OperatorContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parallel aggregation. Each thread aggregates its own rows. Few groups are then merged by one thread. A thread with many
- * groups, or without memory, moves its states to hash partitions, which can spill and are merged in parallel. If its keys
- * seldom repeat, it stops using a table, and a partial step outputs them at once. If a call has no mergeable state, the
- * input rows are partitioned instead.
+ * groups, or without memory, moves its states to hash partitions, which can spill and are merged in parallel; if its keys seldom repeat, it stops using a table. If a call
+ * has no mergeable state, the input rows are partitioned instead.
  */
 final class HashAggregation implements BlockingOperator {
     /** A table of this many groups fits the L2 cache. That is enough if equal keys are adjacent, or never repeat. */
@@ -26,9 +24,6 @@ final class HashAggregation implements BlockingOperator {
     private static final int MAX_GROUP_LIMIT = 64 * INITIAL_GROUP_LIMIT;
     /** Hashing that removes a smaller fraction of the rows is not worth its cost, if a later step merges them anyway. */
     private static final double MIN_REDUCTION = 0.25;
-
-    /** With uniform keys, a partial step that outputs early up to this fraction of repeats sends a sixth more rows. */
-    private static final double MAX_EARLY_REPEATED_FRACTION = 0.08;
 
     private static final int MAX_PRESIZED_GROUP_COUNT = 1 << 17;
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 20_000;
@@ -44,18 +39,11 @@ final class HashAggregation implements BlockingOperator {
     private final boolean readsStates;
     private final boolean writesStates;
     private final boolean hasMergeableStates;
-    private final @Nullable Supplier<BatchSink> earlyOutput;
     private final OperatorContext context;
     private final List<ThreadSink> sinks = new ArrayList<>();
     private @Nullable PartitionedRows partitions;
 
-    HashAggregation(
-            AggregateLayout layout,
-            boolean readsStates,
-            boolean writesStates,
-            @Nullable Supplier<BatchSink> earlyOutput,
-            OperatorContext context) {
-        this.earlyOutput = earlyOutput;
+    HashAggregation(AggregateLayout layout, boolean readsStates, boolean writesStates, OperatorContext context) {
         this.layout = layout;
         this.readsStates = readsStates;
         this.writesStates = writesStates;
@@ -166,7 +154,6 @@ final class HashAggregation implements BlockingOperator {
         private int groupLimit = INITIAL_GROUP_LIMIT;
         private @Nullable MemoryReservation reservation;
         private PartitionedRows.@Nullable Writer writer;
-        private @Nullable BatchSink earlySink;
 
         @Override
         public void accept(Batch batch) {
@@ -175,7 +162,7 @@ final class HashAggregation implements BlockingOperator {
                 return;
             }
             if (bypassesTable) {
-                forwardStates(readsStates ? batch : Aggregator.convertToStates(layout, batch));
+                getWriter().appendRows(readsStates ? batch : Aggregator.convertToStates(layout, batch));
                 bypassesTable = !tryGrowLimit();
                 return;
             }
@@ -192,26 +179,13 @@ final class HashAggregation implements BlockingOperator {
                 moveToPartitions();
             } else if (aggregator.getGroupCount() > groupLimit) {
                 boolean isIneffective = aggregator.getGroupCount() > (1 - MIN_REDUCTION) * (double) tableRowCount;
-                aggregator.writeOutput(true, this::forwardStates);
-                tableRowCount = 0;
+                moveStates();
                 bypassesTable = !tryGrowLimit() && isIneffective;
                 aggregator = new Aggregator(layout, bypassesTable ? 0 : INITIAL_GROUP_LIMIT + Batch.TARGET_ROW_COUNT);
                 if (bypassesTable) {
                     moveToPartitions();
                 }
             }
-        }
-
-        private void forwardStates(Batch states) {
-            if (earlyOutput == null || getWriter().estimateRepeatedFraction() > MAX_EARLY_REPEATED_FRACTION) {
-                getWriter().appendRows(states);
-                return;
-            }
-            getWriter().sampleRows(states);
-            if (earlySink == null) {
-                earlySink = earlyOutput.get();
-            }
-            earlySink.accept(states);
         }
 
         private boolean tryGrowLimit() {
@@ -224,9 +198,6 @@ final class HashAggregation implements BlockingOperator {
         public void finish() {
             if (writer != null) {
                 moveToPartitions();
-            }
-            if (earlySink != null) {
-                earlySink.finish();
             }
         }
 
@@ -248,10 +219,14 @@ final class HashAggregation implements BlockingOperator {
             return writer;
         }
 
+        private void moveStates() {
+            aggregator.writeOutput(true, getWriter()::appendRows);
+            tableRowCount = 0;
+        }
+
         void moveToPartitions() {
             if (hasMergeableStates && aggregator.getGroupCount() > 0) {
-                aggregator.writeOutput(true, getWriter()::appendRows);
-                tableRowCount = 0;
+                moveStates();
                 aggregator = new Aggregator(layout);
             }
             if (reservation != null) {

@@ -134,8 +134,8 @@ final class PartitionedRows implements AutoCloseable {
         private long[] hashes = {};
         private int[] sortedRows = {};
 
-        /** Counts rows in the estimate of the repeated fraction, without storing them. */
-        void sampleRows(Batch batch) {
+        /** Computes the rows' hashes, and counts them in the estimate of the repeated fraction. */
+        private void sampleRows(Batch batch) {
             int rowCount = batch.rowCount();
             hashes = GroupArrays.ensureLength(hashes, rowCount);
             ColumnVector[] keys = new ColumnVector[keyColumns.size()];

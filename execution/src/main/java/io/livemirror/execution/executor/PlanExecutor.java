@@ -229,7 +229,7 @@ public final class PlanExecutor {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
         }
         if (result == null) {
-            BlockingOperator operator = Aggregations.create(aggregate, run.sinks(), run.context());
+            BlockingOperator operator = Aggregations.create(aggregate, run.context());
             run.getInput(aggregate.input()).produceRows(filters, operator::createSink);
             result = operator.finishInput();
         }

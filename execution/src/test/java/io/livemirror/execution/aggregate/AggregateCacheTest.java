@@ -141,7 +141,7 @@ class AggregateCacheTest {
         ThreadedContext lastContext = new ThreadedContext(1 << 30, directory);
         sources = List.of(table.pinSource(1, table.commitChanges(30, 20)));
         BlockingOperator merger =
-                new HashAggregation(AggregateLayout.of(node, EvaluationContext.UTC), true, false, null, lastContext);
+                new HashAggregation(AggregateLayout.of(node, EvaluationContext.UTC), true, false, lastContext);
         assertThat(refresh.isObsolete()).isFalse();
         lastContext.runPipeline(
                 new CachedScan(aggregate, cache.findQuery(aggregate), sources, lastContext), merger::createSink);
@@ -195,7 +195,7 @@ class AggregateCacheTest {
 
     private List<String> scanRows(Aggregate node, List<PinnedSource> sources) {
         ThreadedContext context = new ThreadedContext(1 << 30, directory);
-        BlockingOperator operator = Aggregations.create(node, () -> _ -> {}, context);
+        BlockingOperator operator = Aggregations.create(node, context);
         context.runPipeline(
                 TableScans.open((TableScan) node.input(), sources, List.of(), context), operator::createSink);
         return formatRows(operator.finishInput(), node);

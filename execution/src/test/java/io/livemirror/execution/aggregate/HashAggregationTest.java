@@ -12,8 +12,6 @@ import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.plan.AggregateCall;
@@ -28,14 +26,12 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,30 +208,6 @@ class HashAggregationTest {
     }
 
     @Test
-    void partialStepOutputsUniqueKeysBeforeItsInputEnds() {
-        List<Batch> input = IntStream.range(0, 200)
-                .mapToObj(index -> new Batch(
-                        new ColumnVector[] {
-                            new LongVector(
-                                    LongStream.range(0, 2000)
-                                            .map(row -> (index * 2000L + row) * 1009)
-                                            .toArray(),
-                                    null)
-                        },
-                        2000))
-                .toList();
-        Aggregate node = new Aggregate(
-                new PlanNode.VirtualScan("input", List.of(DataType.BIGINT)), Step.PARTIAL, List.of(0), List.of());
-        try (ThreadedContext context = new ThreadedContext(LARGE_LIMIT_BYTES, directory)) {
-            assertThat(copyBatches(runStep(node, input, context), node).stream()
-                            .mapToInt(Batch::rowCount)
-                            .sum())
-                    .isEqualTo(400_000);
-            assertThat(context.getCounter("Early batches")).isPositive();
-        }
-    }
-
-    @Test
     void runsOfEqualKeysFormGroups() {
         List<DataType> types = List.of(DataType.BIGINT);
         List<Batch> batches = createBatches(types, 21_000, row -> new Object[] {row / 7 % 1000 * 1_000_003L});
@@ -306,13 +278,9 @@ class HashAggregationTest {
     }
 
     private static MorselSource runStep(Aggregate node, List<Batch> input, ThreadedContext context) {
-        List<Batch> output = Collections.synchronizedList(new ArrayList<>());
-        BatchSink earlySink = batch -> output.add(BatchBuilder.copyBatch(PlanNodes.getOutputTypes(node), batch));
-        BlockingOperator operator = Aggregations.create(node, () -> earlySink, context);
+        BlockingOperator operator = Aggregations.create(node, context);
         context.runPipeline(MorselSource.ofBatches(input), operator::createSink);
-        context.addCounter("Early batches", output.size());
-        output.addAll(copyBatches(operator.finishInput(), node));
-        return MorselSource.ofBatches(output);
+        return operator.finishInput();
     }
 
     private static List<Batch> copyBatches(MorselSource source, Aggregate node) {
