@@ -48,7 +48,7 @@ On virtual machines with 1.6 GB of memory and 7.5 GB of files each, 73,000 chang
 1.5 s while the disks read 230 MB/s. Row id maps had by then moved into the data files, where a fault reads megabytes
 around it. They are now marked for random access and requested with the batch. In the eviction test, with 15 M rows after
 12 M updates, that took an update from 46 to 36 µs and the bytes read from 167 to 117 MB, in one run each. The run on
-virtual machines was not repeated for this entry.
+virtual machines was not repeated for this entry. [cold-reads.md](cold-reads.md) replaced this read-ahead.
 
 ## Wrong guesses
 

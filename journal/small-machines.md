@@ -36,3 +36,10 @@ Below 8 cores the demo uses the last row's workload and only the first-tier comp
 Vector API code needs the optimizing compiler, but its tables are small. Short commands always use only the first tier.
 They keep the default collector, because a second collector in `LIVEMIRROR_JAVA_OPTIONS` would stop the JVM. The class
 archive was dropped: it gains less, and needs a writable file for each installation.
+
+## One heap budget
+
+A node at 768m ran out of heap during a catch-up. Each user of the heap had its own fraction, and at 1g they added up to
+about 130% of it, before the 60 MiB that an idle node keeps. They now divide one amount (`HeapShare`). Within the old heap of
+three eighths, that would have cut query memory by a third, so the heap is half of the usable memory instead. A pool from
+which queries borrow what the others leave would waste less, but every user would have to be able to give memory back.

@@ -124,7 +124,7 @@ final class ObjectCache {
     /** Makes room for bytes that are needed. The bound is exceeded if nothing more can be evicted. */
     synchronized void reserveBytes(long byteCount) throws IOException {
         if (!tryReserveBytes(byteCount)) {
-            List<CachedObject> candidates = CacheFile.SUPPORTS_HOLES ? sortByLastUse() : List.of();
+            List<CachedObject> candidates = CacheFile.SUPPORTS_HOLES ? sortByLastUse(true) : List.of();
             evictChunks(candidates, false, byteCount);
             if (usedBytes + byteCount > maxBytes) {
                 evictChunks(candidates, true, byteCount);
@@ -140,8 +140,8 @@ final class ObjectCache {
         }
         if (usedBytes + byteCount > maxBytes) {
             releaseDeletedObjects();
-            for (CachedObject object : sortByLastUse()) {
-                if (!hasSlack(byteCount) && !object.isMapped()) {
+            for (CachedObject object : sortByLastUse(false)) {
+                if (!hasSlack(byteCount)) {
                     removeObject(object.key);
                 }
             }
@@ -167,9 +167,10 @@ final class ObjectCache {
         }
     }
 
-    private List<CachedObject> sortByLastUse() {
+    private List<CachedObject> sortByLastUse(boolean isMapped) {
         // Readers change the times during the sort, so it uses a copy.
         return objects.values().stream()
+                .filter(object -> object.isMapped() == isMapped)
                 .map(object -> new Candidate(object, object.getLastUseTime()))
                 .sorted(Comparator.comparingLong(Candidate::lastUseTime))
                 .map(Candidate::object)

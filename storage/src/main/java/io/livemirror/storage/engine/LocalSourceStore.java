@@ -104,6 +104,7 @@ final class LocalSourceStore implements SourceStore {
         long transferCount = diskActivity.beginStep();
         List<Prefetch> prefetches = prefetcher.prefetchBatches(batches);
         diskActivity.endStep(transferCount);
+        context.budget().releaseFreePages();
         return prefetches;
     }
 

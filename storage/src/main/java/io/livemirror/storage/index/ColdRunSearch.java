@@ -72,7 +72,7 @@ public final class ColdRunSearch {
                     yield requestDirectory(partition, pages);
                 }
                 stage = Stage.FILTER;
-                yield pages.requestRange(partition.getFilterWordAddress(hash), Long.BYTES);
+                yield pages.requestSharedRange(partition.getFilterWordAddress(hash), Long.BYTES);
             }
             case FILTER -> {
                 long word = NativeMemory.getLong(partition.getFilterWordAddress(hash));
@@ -101,7 +101,7 @@ public final class ColdRunSearch {
 
     private boolean requestDirectory(RunPartition partition, PageLoader pages) {
         stage = Stage.DIRECTORY;
-        return pages.requestRange(partition.getDirectoryAddress(partition.getBucket(code)), Integer.BYTES);
+        return pages.requestSharedRange(partition.getDirectoryAddress(partition.getBucket(code)), Integer.BYTES);
     }
 
     private boolean selectNextPartition() {

@@ -78,6 +78,11 @@ public final class MemoryBudget implements AutoCloseable {
         return fraction > 0.85 ? Pressure.HIGH : fraction > 0.65 ? Pressure.MEDIUM : Pressure.LOW;
     }
 
+    /** Takes one short step of returning unused memory, which a bulk load leaves behind, to the page cache. */
+    public void releaseFreePages() {
+        pages.releaseFreePages();
+    }
+
     public boolean isHistoryOverLimit() {
         return historyAccount.getUsedBytes() > historyLimitBytes;
     }

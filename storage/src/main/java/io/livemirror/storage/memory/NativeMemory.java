@@ -26,6 +26,8 @@ public final class NativeMemory {
         NORMAL_ACCESS(0),
         RANDOM_ACCESS(1),
         WILL_NEED(3),
+        /** Frees anonymous pages, which then read as zeros. */
+        DONT_NEED(4),
         HUGE_PAGES(14),
         /** Takes the page faults in the system call. In Java code they would delay every safepoint. */
         POPULATE_READ(22),

@@ -12,11 +12,14 @@ final class PagePool implements AutoCloseable {
 
     private static final int HUGE_PAGE_BYTES = 2 << 20;
     private static final int SLAB_BYTES = 8 << 20;
+    private static final int KEPT_RESERVE_FACTOR = 4;
+    private static final int RELEASE_STEP_PAGE_COUNT = 2;
 
     private final Executor background;
     private final long reservePageCount;
     private final LongArrayList freePages = new LongArrayList();
     private final LongArrayList allocations = new LongArrayList();
+    private int releaseIndex;
     private boolean isPreparingSlab;
     private boolean isClosed;
 
@@ -44,6 +47,18 @@ final class PagePool implements AutoCloseable {
 
     synchronized void freePage(long page) {
         freePages.addLong(page);
+    }
+
+    /**
+     * Gives the memory of a few free pages back to the system. Successive calls cycle through those that have been free the
+     * longest, and leave enough of the others for the buffers between two flushes.
+     */
+    synchronized void releaseFreePages() {
+        long surplusCount = freePages.size() - KEPT_RESERVE_FACTOR * reservePageCount;
+        for (int count = 0; count < Math.min(surplusCount, RELEASE_STEP_PAGE_COUNT); count++) {
+            releaseIndex = (int) ((releaseIndex + 1) % surplusCount);
+            NativeMemory.adviseRange(freePages.getLong(releaseIndex), PAGE_BYTES, NativeMemory.Advice.DONT_NEED);
+        }
     }
 
     private void prepareSlab() {

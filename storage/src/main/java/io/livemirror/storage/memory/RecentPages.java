@@ -12,44 +12,31 @@ public final class RecentPages {
     private static final int TIME_MASK = 0xFFF;
     private static final int REPEATED_FLAG = TIME_MASK + 1;
     private static final int TAG_MASK = -2 * REPEATED_FLAG;
-    private static final int ACTIVE_DURATION = 16;
-    /** A page that was loaded twice is on the active list, and very likely still in memory after this long. */
-    private static final int REPEATED_DURATION = 48;
-    /** With the disk at its limit, the inactive list turns over in about a second. */
-    private static final int SINGLE_DURATION = 4;
+    /** With the disk at its limit, the kernel's lists turn over in about a second. This is half of that. */
+    private static final int RESIDENT_DURATION = 8;
 
     /** Bits of the page's hash, whether it was loaded repeatedly, and the time of its last load. */
     private final int[] entries = new int[1 << SLOT_BITS];
 
-    enum State {
-        /** The page may have to be read from disk. */
-        UNKNOWN,
-        /** It is probably in memory, and should be marked as accessed. */
-        RESIDENT,
-        /** It has been marked lately. */
-        ACTIVE
-    }
-
-    State getState(long page, long nowNanos) {
+    /** Returns whether a page has been loaded twice in a short time, and the second time lately. */
+    boolean isActive(long page, long nowNanos) {
         long hash = hashPage(page);
         int entry = entries[getSlot(hash)];
-        if (!hasTag(entry, hash)) {
-            return State.UNKNOWN;
-        }
-        // Another loader's time can be one unit ahead.
-        int age = (getTime(nowNanos) + 1 - entry) & TIME_MASK;
-        if ((entry & REPEATED_FLAG) == 0) {
-            return age <= SINGLE_DURATION ? State.RESIDENT : State.UNKNOWN;
-        }
         // The hash varies the duration, so that pages that were loaded together do not expire in one batch.
-        int activeDuration = ACTIVE_DURATION / 2 + (entry >>> Short.SIZE) % ACTIVE_DURATION;
-        return age <= activeDuration ? State.ACTIVE : age <= REPEATED_DURATION ? State.RESIDENT : State.UNKNOWN;
+        int duration = RESIDENT_DURATION / 2 + (entry >>> Short.SIZE) % RESIDENT_DURATION;
+        return hasTag(entry, hash) && (entry & REPEATED_FLAG) != 0 && computeAge(entry, nowNanos) <= duration;
     }
 
     void recordLoad(long page, long nowNanos) {
         long hash = hashPage(page);
-        int flag = getState(page, nowNanos) == State.UNKNOWN ? 0 : REPEATED_FLAG;
-        entries[getSlot(hash)] = getTag(hash) | flag | getTime(nowNanos);
+        int entry = entries[getSlot(hash)];
+        boolean isRepeated = hasTag(entry, hash) && computeAge(entry, nowNanos) <= 2 * RESIDENT_DURATION;
+        entries[getSlot(hash)] = getTag(hash) | (isRepeated ? REPEATED_FLAG : 0) | getTime(nowNanos);
+    }
+
+    /** Counts from 1, because another loader's time can be one unit ahead. */
+    private static int computeAge(int entry, long nowNanos) {
+        return (getTime(nowNanos) + 1 - entry) & TIME_MASK;
     }
 
     private static long hashPage(long page) {

@@ -127,7 +127,7 @@ public final class RowIdMap {
         return switch (layout) {
             case CONSECUTIVE -> false;
             case RANKED_BITMAP ->
-                wordIndex < wordCount && pages.requestRange(wordsAddress + wordIndex * Long.BYTES, Long.BYTES);
+                wordIndex < wordCount && pages.requestSharedRange(wordsAddress + wordIndex * Long.BYTES, Long.BYTES);
             case SORTED_ARRAY -> pages.requestRange(wordsAddress, (long) wordCount * Long.BYTES);
         };
     }

@@ -3,7 +3,6 @@ package io.livemirror.storage.memory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.storage.memory.RecentPages.State;
 import org.junit.jupiter.api.Test;
 
 class RecentPagesTest {
@@ -13,23 +12,22 @@ class RecentPagesTest {
 
     @Test
     void pageIsActiveAfterTwoLoadsAndThenExpires() {
-        assertThat(getState(0)).isEqualTo(State.UNKNOWN);
         pages.recordLoad(PAGE, 0);
-        assertThat(getState(100)).isEqualTo(State.RESIDENT);
+        assertThat(isActive(100)).isFalse();
         pages.recordLoad(PAGE, MILLISECONDS.toNanos(100));
-        assertThat(getState(400)).isEqualTo(State.ACTIVE);
-        assertThat(getState(2000)).isEqualTo(State.RESIDENT);
-        assertThat(getState(5000)).isEqualTo(State.UNKNOWN);
-        assertThat(pages.getState(PAGE + 1, 0)).isEqualTo(State.UNKNOWN);
+        assertThat(isActive(200)).isTrue();
+        assertThat(pages.isActive(PAGE + 1, MILLISECONDS.toNanos(200))).isFalse();
+        assertThat(isActive(1100)).isFalse();
     }
 
     @Test
-    void pageThatWasLoadedOnceIsSoonReadAgain() {
+    void loadsThatAreFarApartLeaveAPageInactive() {
         pages.recordLoad(PAGE, 0);
-        assertThat(getState(500)).isEqualTo(State.UNKNOWN);
+        pages.recordLoad(PAGE, MILLISECONDS.toNanos(2000));
+        assertThat(isActive(2000)).isFalse();
     }
 
-    private State getState(long nowMillis) {
-        return pages.getState(PAGE, MILLISECONDS.toNanos(nowMillis));
+    private boolean isActive(long nowMillis) {
+        return pages.isActive(PAGE, MILLISECONDS.toNanos(nowMillis));
     }
 }
