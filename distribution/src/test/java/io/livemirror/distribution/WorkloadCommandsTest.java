@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the demo, the benchmark and the fault test at small sizes. It asserts their answers, and no timing. */
@@ -46,6 +47,17 @@ class WorkloadCommandsTest {
                 "achieved_rate", "cpu_seconds_per_million_changes", "log_bytes_per_change", "peak_memory_bytes")) {
             assertThat(report.get(name).asDouble()).as(name).isPositive();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"uncached-scan, uncached_scan_max_ms", "scan-comparison, duckdb_speedup_minimum"})
+    void scanScenarioReportsItsFigure(String scenario, String figureName) throws IOException {
+        JsonNode report =
+                readReport(runWithCluster("bench --warm-up 1s --duration 5s --scenario " + scenario + SMALL_LOAD));
+        assertThat(report.get("wrong_answer_count").asLong())
+                .as(report.toString())
+                .isZero();
+        assertThat(report.get(figureName).asDouble()).isPositive();
     }
 
     @Test
