@@ -191,6 +191,15 @@ class ObjectCacheTest {
     }
 
     @Test
+    void replacesATruncatedCopyWithoutReportingCorruption() throws IOException {
+        Path copy = cacheDirectory.resolve("sources/1/" + names.getFirst());
+        Files.createDirectories(copy.getParent());
+        Files.write(copy, new byte[100_000]);
+        openFiles(2 * FILE_BYTES, names.subList(0, 1));
+        assertColumn(0, 0);
+    }
+
+    @Test
     void uploadsALargeObjectInParts() throws IOException {
         byte[] content = new byte[(64 << 20) + 12_345];
         new Random(1).nextBytes(content);

@@ -27,8 +27,7 @@ public interface ObjectStore extends AutoCloseable {
      * exist for that.
      */
     default PartialMapping mapOnDemand(String key, Arena arena, PartialMapping.Download download) throws IOException {
-        MemorySegment segment = map(key, arena);
-        return () -> segment;
+        return PartialMapping.wrapComplete(map(key, arena));
     }
 
     /** Returns whether each request crosses a network, and mappings can be partial. */

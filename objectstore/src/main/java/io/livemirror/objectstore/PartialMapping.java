@@ -13,6 +13,10 @@ public interface PartialMapping extends RangeLoader {
         BACKGROUND
     }
 
+    static PartialMapping wrapComplete(MemorySegment segment) {
+        return () -> segment;
+    }
+
     MemorySegment getSegment();
 
     /**

@@ -18,6 +18,7 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -104,14 +105,17 @@ final class CheckpointRestorer {
     private void applyDeletions() throws IOException {
         List<Mapping> mappings = new ArrayList<>();
         try {
+            List<MemorySegment> payloads = new ArrayList<>();
             for (ObjectName name : manifest.deletionObjects()) {
-                mappings.add(context.objects().openObject(name, mapping -> mapping));
+                mappings.add(context.objects().openObject(name, mapping -> {
+                    payloads.add(Envelope.readPayload(
+                            mapping.getSegment(), context.objects().formatKey(name)));
+                    return mapping;
+                }));
             }
             DeletionObjectReader reader = new DeletionObjectReader(context, tables, manifest.horizon());
-            for (int index = 0; index < mappings.size(); index++) {
-                String key =
-                        context.objects().formatKey(manifest.deletionObjects().get(index));
-                reader.applyObject(Envelope.readPayload(mappings.get(index).getSegment(), key));
+            for (MemorySegment payload : payloads) {
+                reader.applyObject(payload);
             }
         } finally {
             mappings.forEach(Mapping::close);

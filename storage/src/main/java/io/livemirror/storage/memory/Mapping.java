@@ -42,10 +42,7 @@ public final class Mapping implements AutoCloseable {
     }
 
     public static Mapping create(Mapper mapper) throws IOException {
-        return createPartial(arena -> {
-            MemorySegment segment = mapper.mapFile(arena);
-            return () -> segment;
-        });
+        return createPartial(arena -> PartialMapping.wrapComplete(mapper.mapFile(arena)));
     }
 
     public static Mapping createPartial(PartialMapper mapper) throws IOException {

@@ -2,8 +2,10 @@ package io.livemirror.storage.object;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.objectstore.PartialMapping;
 import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.memory.Mapping;
+import io.livemirror.storage.memory.Mapping.PartialMapper;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -51,15 +53,12 @@ public final class SourceObjects {
 
     /** Maps an object and passes the mapping to {@code parser}, whose result owns it. */
     public <T> T openObject(ObjectName name, Function<Mapping, T> parser) throws IOException {
-        return parseObject(name, Mapping.create(arena -> objectStore.map(formatKey(name), arena)), parser);
+        return parseObject(name, arena -> PartialMapping.wrapComplete(objectStore.map(formatKey(name), arena)), parser);
     }
 
     /** Like {@link #openObject}, for a parser that loads each range before it reads it. */
     public <T> T openOnDemand(ObjectName name, Download download, Function<Mapping, T> parser) throws IOException {
-        return parseObject(
-                name,
-                Mapping.createPartial(arena -> objectStore.mapOnDemand(formatKey(name), arena, download)),
-                parser);
+        return parseObject(name, arena -> objectStore.mapOnDemand(formatKey(name), arena, download), parser);
     }
 
     /**
@@ -99,7 +98,19 @@ public final class SourceObjects {
         return objectStore.isRemote();
     }
 
-    private <T> T parseObject(ObjectName name, Mapping mapping, Function<Mapping, T> parser) throws IOException {
+    /** A corruption error means that the object itself is corrupt, and not only a local copy of it. */
+    private <T> T parseObject(ObjectName name, PartialMapper mapper, Function<Mapping, T> parser) throws IOException {
+        try {
+            return parseMapping(name, Mapping.createPartial(mapper), parser);
+        } catch (LivemirrorException e) {
+            if (!isRemote()) {
+                throw e;
+            }
+            return parseMapping(name, Mapping.createPartial(mapper), parser);
+        }
+    }
+
+    private <T> T parseMapping(ObjectName name, Mapping mapping, Function<Mapping, T> parser) throws IOException {
         try {
             return parser.apply(mapping);
         } catch (LivemirrorException e) {
