@@ -12,6 +12,9 @@ final class PeerState {
     /** When the latest poll that the peer has answered was sent. */
     long answeredPollMicros = ControlMessage.NONE;
 
+    /** When the peer last reported a change without being polled. */
+    long changeMicros = ControlMessage.NONE;
+
     boolean disconnected;
 
     private final long[] offsetSamples = new long[SAMPLE_COUNT];

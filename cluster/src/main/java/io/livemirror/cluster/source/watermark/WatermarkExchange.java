@@ -27,8 +27,16 @@ public final class WatermarkExchange {
     private static final long LEASE_MICROS = TimeUnit.SECONDS.toMicros(1);
     private static final long COORDINATOR_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
-    /** The pause after sending changes grows with the subscribers, which bounds a node's rate of messages. */
-    private static final long PAUSE_MICROS_PER_SUBSCRIBER = 400;
+    /** The pause after sending changes grows with the peers, which bounds the messages that a node sends and receives. */
+    private static final long PAUSE_MICROS_PER_PEER = 400;
+
+    /**
+     * A peer whose reports are arriving is polled only to renew the lease and the clock offset. The interval grows with
+     * the node count, so that polls among many gateways do not grow with its square.
+     */
+    private static final long RENEWAL_MICROS_PER_NODE = 6_000;
+
+    private static final long MAX_RENEWAL_MICROS = LEASE_MICROS * 6 / 10;
 
     private final Transport transport;
     private final SteadyClock clock;
@@ -121,7 +129,7 @@ public final class WatermarkExchange {
                 leaseEndMicros.keySet().forEach(peerId -> transport.send(peerId, Channel.CONTROL, encoded));
             }
             unsentReports.clear();
-            nextSendMicros = nowMicros + PAUSE_MICROS_PER_SUBSCRIBER * leaseEndMicros.size();
+            nextSendMicros = nowMicros + (leaseEndMicros.isEmpty() ? 0 : PAUSE_MICROS_PER_PEER * (catalog.nodes().size() - 1));
         }
         long dueMicros = unsentReports.isEmpty() ? nextPollMicros : Math.min(nextPollMicros, nextSendMicros);
         return TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros);
@@ -142,11 +150,10 @@ public final class WatermarkExchange {
         if (coordinates || subscribes) {
             ByteBuffer poll =
                     ControlMessage.encode(new ControlMessage.Poll(nowMicros, subscribes, coordinates, horizonMicros));
-            for (int peerId : catalog.nodes().keySet()) {
-                if (peerId != nodeId) {
-                    transport.send(peerId, Channel.CONTROL, poll);
-                }
-            }
+            // The coordinator's polls carry the horizon, so it omits none.
+            long renewalMicros = coordinates ? 0 : Math.min(MAX_RENEWAL_MICROS, RENEWAL_MICROS_PER_NODE * catalog.nodes().size());
+            table.listPeersToPoll(nowMicros - renewalMicros, nowMicros - POLL_INTERVAL_MICROS)
+                    .forEach(peerId -> transport.send(peerId, Channel.CONTROL, poll));
         }
     }
 

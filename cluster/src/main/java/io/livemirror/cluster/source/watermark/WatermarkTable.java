@@ -8,6 +8,7 @@ import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -127,6 +128,15 @@ public final class WatermarkTable implements ClusterWatermarks {
         return clock.getMicros() <= demandEndMicros;
     }
 
+    /** Omits the peers that have answered a poll after {@code answeredMicros} and sent a change after {@code changedMicros}. */
+    List<Integer> listPeersToPoll(long answeredMicros, long changedMicros) {
+        return computeLocked(() -> peers.entrySet().stream()
+                .filter(entry -> entry.getValue().answeredPollMicros <= Math.max(answeredMicros, subscriptionMicros)
+                        || entry.getValue().changeMicros <= changedMicros)
+                .map(Map.Entry::getKey)
+                .toList());
+    }
+
     void setCatalog(Catalog catalog, int localNodeId) {
         update(() -> {
             sources.keySet().retainAll(catalog.sources().keySet());
@@ -161,6 +171,8 @@ public final class WatermarkTable implements ClusterWatermarks {
             if (report.pollSentMicros() != ControlMessage.NONE) {
                 peer.addRoundTrip(report);
                 removeReports(nodeId);
+            } else {
+                peer.changeMicros = peer.contactMicros;
             }
             report.replicas().forEach(replica -> putReport(nodeId, replica));
         });
@@ -171,6 +183,7 @@ public final class WatermarkTable implements ClusterWatermarks {
             PeerState peer = peers.get(nodeId);
             if (peer != null) {
                 peer.disconnected = true;
+                peer.answeredPollMicros = ControlMessage.NONE;
                 removeReports(nodeId);
             }
         });

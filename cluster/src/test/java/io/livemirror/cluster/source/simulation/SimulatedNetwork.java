@@ -25,6 +25,7 @@ final class SimulatedNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<Link, Long> lastDeliveryNanos = new HashMap<>();
     private long controlMessageCount;
+    private long pollCount;
 
     private record Link(int senderId, int receiverId) {}
 
@@ -71,6 +72,10 @@ final class SimulatedNetwork {
         return controlMessageCount;
     }
 
+    long getPollCount() {
+        return pollCount;
+    }
+
     long drawDelayNanos() {
         return 20_000 + scheduler.random.nextLong(maximumDelayNanos);
     }
@@ -99,6 +104,8 @@ final class SimulatedNetwork {
         public void send(int receiverId, Channel channel, ByteBuffer... parts) {
             Link link = new Link(nodeId, receiverId);
             controlMessageCount += channel == Channel.CONTROL ? 1 : 0;
+            // The second byte of a control message says whether it is a poll.
+            pollCount += channel == Channel.CONTROL && parts[0].get(1) != 0 ? 1 : 0;
             if (blockedLinks.contains(link) || scheduler.drawChance(lossProbability)) {
                 return;
             }
