@@ -129,7 +129,10 @@ public final class WatermarkExchange {
                 leaseEndMicros.keySet().forEach(peerId -> transport.send(peerId, Channel.CONTROL, encoded));
             }
             unsentReports.clear();
-            nextSendMicros = nowMicros + (leaseEndMicros.isEmpty() ? 0 : PAUSE_MICROS_PER_PEER * (catalog.nodes().size() - 1));
+            nextSendMicros = nowMicros
+                    + (leaseEndMicros.isEmpty()
+                            ? 0
+                            : PAUSE_MICROS_PER_PEER * (catalog.nodes().size() - 1));
         }
         long dueMicros = unsentReports.isEmpty() ? nextPollMicros : Math.min(nextPollMicros, nextSendMicros);
         return TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros);
@@ -151,7 +154,11 @@ public final class WatermarkExchange {
             ByteBuffer poll =
                     ControlMessage.encode(new ControlMessage.Poll(nowMicros, subscribes, coordinates, horizonMicros));
             // The coordinator's polls carry the horizon, so it omits none.
-            long renewalMicros = coordinates ? 0 : Math.min(MAX_RENEWAL_MICROS, RENEWAL_MICROS_PER_NODE * catalog.nodes().size());
+            long renewalMicros = coordinates
+                    ? 0
+                    : Math.min(
+                            MAX_RENEWAL_MICROS,
+                            RENEWAL_MICROS_PER_NODE * catalog.nodes().size());
             table.listPeersToPoll(nowMicros - renewalMicros, nowMicros - POLL_INTERVAL_MICROS)
                     .forEach(peerId -> transport.send(peerId, Channel.CONTROL, poll));
         }

@@ -163,13 +163,15 @@ class WatermarkTest {
         int nodeCount = 36;
         try (SimulatedCluster cluster = new SimulatedCluster(1, nodeCount)) {
             IntStream.range(0, nodeCount / 2).forEach(_ -> cluster.addSender());
-            cluster.nodes.forEach(node -> node.process.sourceNode.getWatermarks().noteDemand());
+            cluster.nodes.forEach(
+                    node -> node.process.sourceNode.getWatermarks().noteDemand());
             cluster.scheduler.runFor(Scheduler.SECOND / 2);
             long startCount = cluster.network.getPollCount();
             cluster.scheduler.runFor(Scheduler.SECOND);
 
             assertThat(cluster.network.getPollCount() - startCount).isBetween(1L, 6L * nodeCount * nodeCount);
-            assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(nodeCount))).isLessThan(100_000);
+            assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(nodeCount)))
+                    .isLessThan(100_000);
         }
     }
 
