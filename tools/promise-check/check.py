@@ -20,11 +20,33 @@ def find_violations(check, history):
     return len(results), [(event, violation) for event, violation in results if violation]
 
 
+def measure_applied_rate(history, start_time, end_time):
+    """Returns the changes per second that system.sources counted, or 0 if the interval has too few samples."""
+    totals = [
+        (event["time"], sum(int(row[2]) for row in event["rows"]))
+        for event in history.events["progress"]
+        if start_time <= event["time"] <= end_time and all(row[1] and row[2] for row in event["rows"])
+    ]
+    return (totals[-1][1] - totals[0][1]) * 1e6 / (totals[-1][0] - totals[0][0]) if len(totals) > 1 else 0
+
+
+def print_phases(history):
+    phases = [phase for phase in history.events["phase"] if phase["name"] not in ("initial_load", "final_state")]
+    print("seconds by phase:", ", ".join(f"{p['name']} {(p['time'] - p['start_time']) / 1e6:.0f}" for p in phases))
+    if history.events["skipped"]:
+        print("skipped:", ", ".join(event["name"] for event in history.events["skipped"]))
+    if phases:
+        healthy_rate = measure_applied_rate(history, phases[0]["start_time"], phases[0]["time"])
+        overall_rate = measure_applied_rate(history, phases[0]["start_time"], phases[-1]["time"])
+        print(f"applied changes/s: healthy={healthy_rate:,.0f} overall={overall_rate:,.0f}")
+
+
 def print_summary(history):
     replays = history.replays.values()
     print(f"transactions={sum(len(replay.commit_timestamps) for replay in replays)}", end=" ")
     print(f"changes={sum(replay.change_count for replay in replays)}")
     print("answers:", dict(Counter(query["name"] for query in history.answers)))
+    print("background answers:", sum(not query["sqlstate"] for query in history.events["background_query"]))
     print("errors:", dict(Counter(query["sqlstate"] for query in history.events["query"] if query["sqlstate"])))
     cursors = [query for query in history.answers if query["transaction"] and query["name"] == "account_export"]
     print(
@@ -73,6 +95,7 @@ def check_record():
     replacements = list(create_replacements(events)) if options.mutations else []
     replays = replay_sources(options.record_directory, events + [replacement[-1] for replacement in replacements])
     history = History(events, replays)
+    print_phases(history)
     print_summary(history)
     return run_checks(history) + run_mutations(events, replays, replacements)
 

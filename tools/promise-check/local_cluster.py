@@ -4,17 +4,18 @@ import http.client
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
 
 
-def wait_until(condition, description, timeout_seconds=90):
+def wait_until(condition, description, timeout_seconds=90, interval_seconds=0.05):
     deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"no {description} within timeout_seconds={timeout_seconds}")
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
 
 
 def read_anonymous_bytes(node):
@@ -36,12 +37,29 @@ def has_exited(node):
 
 
 def is_ready(node):
-    connection = http.client.HTTPConnection("127.0.0.1", node["http_port"], timeout=10)
+    connection = http.client.HTTPConnection(node["host"], node["http_port"], timeout=10)
     try:
         connection.request("GET", "/health/ready")
         return connection.getresponse().status == 200
+    except OSError:
+        return False
     finally:
         connection.close()
+
+
+def is_listening(node):
+    try:
+        socket.create_connection((node["host"], node["sql_port"]), timeout=1).close()
+    except OSError as error:
+        return isinstance(error, TimeoutError)
+    return True
+
+
+def publish_nodes(record_directory, nodes):
+    """Writes the file from which the query clients choose their nodes."""
+    temporary_path = record_directory / "nodes.tmp"
+    temporary_path.write_text(json.dumps(nodes))
+    temporary_path.replace(record_directory / "nodes.json")
 
 
 class LocalCluster:
@@ -61,16 +79,15 @@ class LocalCluster:
         self.run_command(
             "start",
             "--nodes",
-            node_count or len(self.nodes),
+            node_count or len(self.nodes) or 3,
             "--base-port",
             self.options.base_port,
             "--memory",
             f"{self.options.memory_mib}m",
         )
-        self.nodes = json.loads(self.run_command("status", "--json"))["nodes"]
-        temporary_path = self.options.record_directory / "nodes.tmp"
-        temporary_path.write_text(json.dumps(self.nodes))
-        temporary_path.replace(self.options.record_directory / "nodes.json")
+        nodes = json.loads(self.run_command("status", "--json"))["nodes"]
+        self.nodes = [{"host": "127.0.0.1", **node} for node in nodes]
+        publish_nodes(self.options.record_directory, self.nodes)
 
     def stop_nodes(self, nodes, signal_number=signal.SIGKILL):
         for node in nodes:

@@ -106,11 +106,21 @@ MUTATIONS = [
     ("too much memory", promises.check_memory_bound, select_events("memory"), lambda e: {"anonymous_bytes": 1 << 50}),
     ("an incomplete run", promises.check_coverage, select_events("end"), lambda e: {"type": "aborted"}),
 ]
+BACKGROUND_MUTATIONS = [
+    (
+        description,
+        promises.check_background_load,
+        select_events("background_query", sqlstate=None),
+        lambda e, index=index: {"rows": [[*row[:index], "0", *row[index + 1 :]] for row in e["rows"]]},
+    )
+    for description, index in [("part of a background transaction", 2), ("older background data", 4)]
+]
 
 
 def create_replacements(events):
     """Yields (description, check, event index, falsified event) for each mutation."""
-    for description, check, is_selected, get_fields in MUTATIONS:
+    mutations = MUTATIONS + BACKGROUND_MUTATIONS * bool(events[0]["background_sources"])
+    for description, check, is_selected, get_fields in mutations:
         index = next((index for index in reversed(range(len(events))) if is_selected(events[index])), None)
         if index is None:
             raise SystemExit(f"the record is incomplete: it has no event for mutation={description!r}")

@@ -9,6 +9,7 @@ from queries import QUERIES
 from sql_connection import CONNECTION_LOST
 
 LAG_LIMIT_MICROSECONDS = 50_000
+SOURCE_PATTERN = r"(modelled|shard)_(\d\d|temporary)"
 EXPECTED_INGEST_MESSAGES = {
     "incomplete_input": r"inside|incomplete",
     "invalid_value": r"(?=.*line)(?=.*account)(?=.*category)(?=.*not_a_number)",
@@ -102,9 +103,7 @@ def check_staleness_limit(history):
         limit = get_staleness_limit(query)
         if query["sqlstate"] == "72000":
             is_explained = (
-                limit
-                and f"{limit // 1_000}" in query["message"]
-                and re.search("|".join(history.replays), query["message"])
+                limit and f"{limit // 1_000}" in query["message"] and re.search(SOURCE_PATTERN, query["message"])
             )
             yield query, not is_explained and f"the refusal does not match limit={limit}"
         elif limit and not query["sqlstate"] and query["notice_snapshot"]:
@@ -147,6 +146,44 @@ def check_ingest_exits(history):
         yield event, not is_expected and "unexpected exit"
 
 
+def check_background_load(history):
+    """At the full rate, no snapshot has part of a transaction, older data than an earlier one, or an anomaly."""
+    previous_values = {}
+    answers = [query for query in history.events["background_query"] if not query["sqlstate"]]
+    for query in sorted(answers, key=get_snapshot):
+        sources = [row[0] for row in query["rows"]]
+        is_complete = len(sources) == len(set(sources)) == history.events["start"][0]["background_sources"]
+        yield query, not is_complete and f"the answer has sources={sources}"
+        for source, hub_total, parcel_count, *counters in query["rows"]:
+            yield query, hub_total != parcel_count and f"source={source} has {hub_total} != {parcel_count} parcels"
+            counters = [int(value) for value in counters]
+            previous = previous_values.get(source, counters)
+            is_older = any(value < previous_value for value, previous_value in zip(counters, previous))
+            yield query, is_older and f"source={source} has counters={counters} after {previous}"
+            previous_values[source] = counters
+    for event in history.events["progress"]:
+        sources = [name for name, _, _, count in event["rows"] if name.startswith("shard") and int(count or 0)]
+        yield event, sources and f"anomalies in sources={sources}"
+
+
+def check_slow_leader(history):
+    """A node whose disk is slow for 30 s has handed over all its sources by then."""
+    for fault in history.events["slow_disk"]:
+        samples = [event for event in history.events["progress"] if fault["start_time"] < event["time"] < fault["time"]]
+        led_counts = [sum(row[1] == str(fault["node"]) for row in sample["rows"]) for sample in samples]
+        yield fault, 0 not in led_counts and f"the node led source_counts={led_counts}"
+
+
+def is_corrupt_read(history, event):
+    """Returns whether the query read the damaged table of the damaged source, and its error names a damaged object."""
+    reads_account = event.get("name") in QUERIES and "account" in QUERIES[event["name"]].tables
+    return reads_account and any(
+        corruption["source"] in history.get_sources(event)
+        and any(name in event["message"] for name in corruption["objects"])
+        for corruption in history.events["corruption"]
+    )
+
+
 def get_allowed_sqlstates(history, event):
     """Follows "These failures end the query" in docs/query-execution.md."""
     allowed, phase_names = {"72000"}, set(history.get_phase_names(event))
@@ -171,14 +208,14 @@ def get_allowed_sqlstates(history, event):
         for drop in history.events["source_dropped"]
     ):
         allowed.add("40001")
-    if event["role"] == "corruption":
+    if any(name.startswith("corrupt_") for name in phase_names) and is_corrupt_read(history, event):
         allowed.add("XX001")
     return allowed
 
 
 def check_errors(history):
     """Each error has a documented cause. In particular, the failure of one node other than the gateway causes none."""
-    for event in history.events["query"] + history.events["utility_error"]:
+    for event in history.events["query"] + history.events["background_query"] + history.events["utility_error"]:
         if event["sqlstate"]:
             yield event, event["sqlstate"] not in get_allowed_sqlstates(history, event) and "unexpected error"
 
@@ -222,10 +259,14 @@ def check_coverage(history):
     yield (history.events["aborted"] or [start])[0], not history.events["end"] and "the run did not complete"
     for name in ["rewrite_count", "file_count", "index_bytes"]:
         yield start, not any(event[name] for event in history.events["statistics"]) and f"{name} stayed 0"
-    yield (
-        start,
-        all(query["sqlstate"] != "XX001" for query in history.events["query"]) and "no query read a corrupt block",
-    )
+    if history.events["corruption"]:
+        has_corrupt_read = any(query["sqlstate"] == "XX001" for query in history.events["query"])
+        yield start, not has_corrupt_read and "no query read a corrupt block"
+    for corruption in history.events["corruption"]:
+        yield corruption, not corruption["objects"] and "no file was damaged"
+    if start["background_sources"]:
+        has_answer = any(not query["sqlstate"] for query in history.events["background_query"])
+        yield start, not has_answer and "no answer from the background load"
     unanswered = set(QUERIES) - {query["name"] for query in history.answers}
     yield start, unanswered and f"no answer to queries={sorted(unanswered)}"
 
@@ -240,6 +281,8 @@ CHECKS = [
     check_snapshot_order,
     check_repeatable_read,
     check_ingest_exits,
+    check_background_load,
+    check_slow_leader,
     check_errors,
     check_memory_bound,
     check_healthy_lag,

@@ -6,6 +6,7 @@ import threading
 import time
 import uuid
 
+from background_load import INVARIANT_SQL
 from event_log import EventLog, get_time
 from queries import QUERIES, ExportSummary
 from sql_connection import SqlConnection
@@ -17,7 +18,7 @@ CURSOR_FETCH_COUNT = 100
 
 class RecordedSession(SqlConnection):
     def __init__(self, events, node, role):
-        super().__init__(node["sql_port"])
+        super().__init__(node)
         self.events = events
         self.identity = {
             "connection": uuid.uuid4().hex[:12],
@@ -43,9 +44,9 @@ class RecordedSession(SqlConnection):
             self.execute_utility(";".join(f"SET {name} = '{value}'" for name, value in changed.items()))
             self.settings.update(changed)
 
-    def record_reply(self, name, parameter, send_time, reply, **fields):
+    def record_reply(self, name, parameter, send_time, reply, event_type="query", **fields):
         self.events.append_event(
-            "query",
+            event_type,
             **self.identity,
             name=name,
             parameter=parameter,
@@ -130,6 +131,12 @@ class QueryClient:
         )
         session.run_query(choose(["all_tables", "all_tables", "join", "status_totals"]))
         return 0.3
+
+    def run_background_step(self, session):
+        session.change_settings(aggregate_cache=self.random.choice(["on", "on", "on", "off"]))
+        send_time = get_time()
+        session.record_reply("invariant", None, send_time, session.execute_sql(INVARIANT_SQL), "background_query")
+        return 1
 
     def run_transaction_step(self, session):
         """Keeps one snapshot for up to 30 s, while a slow cursor reads every account."""

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from change_generator import SCHEMA, TEMPORARY_SOURCE
+from corruption import corrupt_account_files, invert_bytes
 from event_log import get_time
 from local_cluster import has_exited, is_ready, read_anonymous_bytes, wait_until
 from query_clients import RecordedSession
@@ -31,20 +32,15 @@ FAULTS = [
     "kill_two_nodes",
     "pause_two_nodes",
     "add_and_drop_source",
+    "corrupt_whole_files",
+    "corrupt_one_block",
     "add_node",
     "alter_table",
     "kill_leader",
     "kill_all_with_old_disk",
 ]
+CLIENT_FAULTS = ["alter_table", "fail_transactions", "reload_table"]  # These need no access to the nodes.
 LARGE_TRANSACTION_CHANGE_COUNT = 150_000
-
-
-def invert_bytes(path, offset, byte_count=16):
-    with open(path, "r+b") as file:
-        file.seek(offset)
-        inverted = bytes(value ^ 0xFF for value in file.read(byte_count))
-        file.seek(offset)
-        file.write(inverted)
 
 
 class Scenario:
@@ -65,7 +61,7 @@ class Scenario:
         return RecordedSession(self.events, node or self.random.choice(self.cluster.nodes), role)
 
     def fetch_rows(self, sql):
-        with SqlConnection(self.random.choice(self.cluster.nodes)["sql_port"]) as connection:
+        with SqlConnection(self.random.choice(self.cluster.nodes)) as connection:
             return connection.fetch_rows(sql)
 
     def create_schema(self):
@@ -89,19 +85,30 @@ class Scenario:
         finally:
             self.events.append_event("phase", name=name, start_time=start_time)
 
-    def wait_for_recovery(self):
-        def is_recovered(node):
-            if has_exited(node):
-                raise RuntimeError(f"node={node['id']} exited by itself; see {node['log_file']}")
-            with self.open_session("recovery", node) as session:
-                return is_ready(node) and not session.run_query("stuck_count", 7, "200ms").sqlstate
+    def probe_recovery(self):
+        """Returns whether every node is ready and gives a fresh answer."""
 
-        for node in self.cluster.nodes:
-            wait_until(lambda: is_recovered(node), f"fresh answer from node={node['id']}")
-        self.events.append_event("recovered")
+        def is_recovered(node):
+            if "pid" in node and has_exited(node):
+                raise RuntimeError(f"node={node['id']} exited by itself; see {node['log_file']}")
+            try:
+                with self.open_session("recovery", node) as session:
+                    return is_ready(node) and not session.run_query("stuck_count", 7, "200ms").sqlstate
+            except OSError:
+                return False
+
+        start_time = get_time()
+        if not all(map(is_recovered, self.cluster.nodes)):
+            return False
+        self.events.append_event("recovered", start_time=start_time)
+        return True
+
+    def wait_for_recovery(self):
+        wait_until(self.probe_recovery, "fresh answer from every node", self.options.recovery_timeout)
 
     def record_statistics(self):
         sql = "SELECT sum(rewrite_count), sum(file_count), sum(index_bytes) FROM system.tables"
+        sql += " WHERE source_name LIKE 'modelled%'"
         rewrite_count, file_count, index_bytes = (int(value or 0) for value in self.fetch_rows(sql)[0])
         self.events.append_event(
             "statistics", rewrite_count=rewrite_count, file_count=file_count, index_bytes=index_bytes
@@ -111,16 +118,29 @@ class Scenario:
         for node in self.cluster.nodes:
             self.events.append_event("memory", node=node["id"], anonymous_bytes=read_anonymous_bytes(node) or 0)
 
+    def record_progress(self):
+        """Records the cluster's own counters. They give the applied rate, and the memory of other machines' nodes."""
+        sql = "SELECT name, leader_node_id, change_count, anomaly_count FROM system.sources"
+        try:
+            with SqlConnection(random.choice(self.cluster.nodes)) as connection:
+                self.events.append_event("progress", rows=connection.fetch_rows(sql))
+                sql = "SELECT node_id, memory_bytes FROM system.nodes WHERE memory_bytes IS NOT NULL"
+                for node_id, memory_bytes in connection.fetch_rows(sql):
+                    self.events.append_event("memory", node=int(node_id), anonymous_bytes=int(memory_bytes))
+        except (OSError, RuntimeError):
+            pass  # The node is down, so this sample is missing.
+
     def read_saved_state(self, watermarks):
         """Reads each source at its acknowledged watermark, while no sender runs that could redeliver lost data."""
         for node in self.cluster.nodes:
-            wait_until(lambda: is_ready(node), f"readiness of node={node['id']}")
+            wait_until(lambda: is_ready(node), f"readiness of node={node['id']}", self.options.recovery_timeout)
         for source, watermark in watermarks.items():
             with self.open_session("saved_state") as session:
                 session.change_settings(snapshot_sources=source, min_snapshot_timestamp=watermark)
                 for name in ["counters", "account_export", "tag_export"]:
                     session.run_query(name)
         sql = "SELECT name, saved_sequence, watermark_micros, anomaly_count FROM system.sources"
+        sql += " WHERE name LIKE 'modelled%'"
         for source, *values in self.fetch_rows(sql):
             saved_sequence, watermark, anomaly_count = map(int, values)
             self.events.append_event(
@@ -131,10 +151,21 @@ class Scenario:
                 anomaly_count=anomaly_count,
             )
 
+    def kill_senders(self):
+        """Returns each source's acknowledged watermark."""
+        return {source: self.call_sender(source, "kill_ingest") for source in self.sources}
+
+    def verify_saved_state(self, watermarks):
+        self.read_saved_state(watermarks)
+        for source in self.sources:
+            self.call_sender(source, "start_ingest", self.random.choice([0, 3_000]))
+
     def get_backup_directory(self, node):
         return self.options.record_directory / f"backup-{node['id']}"
 
     def back_up_disks(self):
+        if not any("old_disk" in fault for fault in self.options.faults):
+            return
         for node in self.cluster.nodes:
             if not self.get_backup_directory(node).exists():
                 with self.pause_nodes([node]):
@@ -206,12 +237,10 @@ class Scenario:
 
     def kill_all(self, old_disk_node=None):
         with self.restart_nodes(self.cluster.nodes):
-            watermarks = {source: self.call_sender(source, "kill_ingest") for source in self.sources}
+            watermarks = self.kill_senders()
             if old_disk_node:
                 self.restore_disk(old_disk_node)
-        self.read_saved_state(watermarks)
-        for source in self.sources:
-            self.call_sender(source, "start_ingest", self.random.choice([0, 3_000]))
+        self.verify_saved_state(watermarks)
 
     def kill_all_with_old_disk(self):
         self.kill_all(self.choose_leader()[1])
@@ -295,15 +324,9 @@ class Scenario:
         time.sleep(8)
         self.back_up_disks()
 
-    def corrupt_data_files(self):
-        """Damages the only copy of each large data file, so it is the last step.
+    def corrupt_whole_files(self):
+        """Damages key columns too, so that the restore reads the damage."""
+        corrupt_account_files(self, lambda: [index / 50 for index in range(1, 50)])
 
-        The damage is after the key column, because a damaged key can stop the restore before a query reads the file.
-        """
-        with self.restart_nodes(self.cluster.nodes, signal.SIGTERM):
-            for path in (self.cluster.directory / "objects").rglob("*"):
-                if path.suffix in (".flush", ".rewrite") and path.stat().st_size > 1 << 20:
-                    invert_bytes(path, int(path.stat().st_size * self.random.uniform(0.5, 0.9)))
-        with self.open_session("corruption") as session:
-            for name in ["status_totals", "account_export"]:
-                session.run_query(name)
+    def corrupt_one_block(self):
+        corrupt_account_files(self, lambda: [self.random.uniform(0.5, 0.9)])

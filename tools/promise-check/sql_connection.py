@@ -37,9 +37,12 @@ def parse_row(payload):
 
 
 class SqlConnection:
-    def __init__(self, port):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout=SOCKET_TIMEOUT_SECONDS)
+    def __init__(self, node):
+        self.socket = socket.create_connection((node["host"], node["sql_port"]), timeout=SOCKET_TIMEOUT_SECONDS)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # A machine that loses power closes no connection. A keepalive probe gets a reset once it is back.
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
         self.input = self.socket.makefile("rb", 1 << 16)
         self.parameter_snapshot = None
         self.is_open = True
@@ -47,7 +50,7 @@ class SqlConnection:
         reply = self.exchange_messages(struct.pack("!ii", len(parameters) + 8, PROTOCOL_VERSION) + parameters)
         if reply.sqlstate:
             self.close()
-            raise ConnectionError(f"login on port={port} failed: {reply.message}")
+            raise ConnectionError(f"login on node={node} failed: {reply.message}")
 
     def __enter__(self):
         return self
