@@ -31,6 +31,17 @@ With these, the largest lag of a busy rolling restart fell from 890 to 194 ms.
 - **A smaller initial heap** (`-Xms1g`) started the JVM about 3 s sooner, because ZGC commits shared memory on one thread.
   We did not keep it: the heap is moved into huge pages once, which needs it committed.
 
+## Where it stands
+
+A kill and rejoin at 1c43f0a (busy) had a gap of 371 ms, a p99 lag of 23 ms on the two remaining nodes, and a restart of
+16 s. The first returning source cost 104 ms. Of the 137 probes over 50 ms after the restart began, 77 fell in the seconds
+in which the node read its log from the shared disk. It now reads 1 MiB at a time; that change is not measured.
+
+The restart was 5 s of heap commit and JVM start, 2.4 s up to the end of log recovery, and 8.4 s of catch-up.
+
+At a load average of 160, a rolling restart did not finish in 200 s. Catch-up used one core, so it probably waited for its
+reads, of which it needs one per entry. The 8 reading threads are now 32, also not measured.
+
 ## Slow leaders
 
 The figure that is compared must exist on a node that leads nothing, and must not need a new message, which 0.1.0 would

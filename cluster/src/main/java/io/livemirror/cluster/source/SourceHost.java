@@ -48,7 +48,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SourceHost implements IngestService, ServingStores, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceHost.class);
-    private static final int LOG_READ_THREAD_COUNT = 8;
+    /** A backlog takes one read per entry. At 1 ms a read, this is well above the 12,000 entries a second of the peak. */
+    private static final int LOG_READ_THREAD_COUNT = 32;
+
     private static final int MIN_RESTORE_THREAD_COUNT = 4;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration TARGET_REPLAY_WAIT = Duration.ofNanos(500_000);
