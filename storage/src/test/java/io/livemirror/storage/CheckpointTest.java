@@ -4,8 +4,11 @@ import static io.livemirror.storage.fixture.ReplicaPair.BUFFER_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.file.DataFile;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -163,6 +166,15 @@ class CheckpointTest extends ReplicaPairTest {
 
         assertThat(pair.follower.getStore().findCorruption()).contains(".flush is corrupt");
         reloadTable();
+    }
+
+    @Test
+    void corruptLocalFileIsNoCorruptObject() {
+        MemorySegment content = MemorySegment.ofArray(new byte[100]);
+        assertThatThrownBy(() -> DataFile.open(content, "spill of sourceId=7"))
+                .matches(error -> !ObjectName.isObjectCorruption((LivemirrorException) error));
+        assertThatThrownBy(() -> DataFile.open(content, "sources/7/1-2.flush"))
+                .matches(error -> ObjectName.isObjectCorruption((LivemirrorException) error));
     }
 
     /** Also checks that both replicas agree on the row ids, because the follower adopts the new files. */

@@ -60,10 +60,7 @@ final class CheckpointRestorer {
         try {
             step.runStep();
         } catch (LivemirrorException e) {
-            if (!e.isCorruption()) {
-                throw e;
-            }
-            table.loseRows(String.valueOf(e.getMessage()));
+            table.loseRowsOrThrow(e);
         }
     }
 

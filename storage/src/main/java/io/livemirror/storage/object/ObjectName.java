@@ -2,6 +2,7 @@ package io.livemirror.storage.object;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.livemirror.core.error.LivemirrorException;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -45,6 +46,11 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
     public static @Nullable ObjectName findName(String errorMessage) {
         Matcher matcher = PATTERN.matcher(errorMessage);
         return matcher.find() ? parseName(matcher.group()) : null;
+    }
+
+    /** Returns whether {@code error} reports a corrupt object, as opposed to a corrupt local file or another failure. */
+    public static boolean isObjectCorruption(LivemirrorException error) {
+        return error.isCorruption() && findName(String.valueOf(error.getMessage())) != null;
     }
 
     @Override

@@ -89,10 +89,7 @@ final class ChangeReplayer {
                     applySlice(startIndex, endIndex);
                     return endIndex;
                 } catch (LivemirrorException e) {
-                    if (!e.isCorruption()) {
-                        throw e;
-                    }
-                    table.loseRows(String.valueOf(e.getMessage()));
+                    table.loseRowsOrThrow(e);
                 }
             }
             table.skipRows(probes.getRowCount(), table.getCurrentEpoch().loading());

@@ -1,11 +1,13 @@
 package io.livemirror.storage.table;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import io.livemirror.storage.snapshot.RowGroupList;
@@ -238,6 +240,17 @@ public final class TableStore {
         recentKeys.close();
         appendEpoch(new TableEpoch(timestamp, getNextRowId(), loading, false));
         context.snapshots().getCorruptions().remove(id);
+    }
+
+    /**
+     * Loses the rows if {@code error} names a corrupt object, and throws it otherwise. A corrupt local file must fail the
+     * store instead, because a restore replaces it and loses nothing.
+     */
+    public void loseRowsOrThrow(LivemirrorException error) {
+        if (!ObjectName.isObjectCorruption(error)) {
+            throw error;
+        }
+        loseRows(String.valueOf(error.getMessage()));
     }
 
     /**
