@@ -40,7 +40,13 @@ in which the node read its log from the shared disk. It now reads 1 MiB at a tim
 The restart was 5 s of heap commit and JVM start, 2.4 s up to the end of log recovery, and 8.4 s of catch-up.
 
 At a load average of 160, a rolling restart did not finish in 200 s. Catch-up used one core, so it probably waited for its
-reads, of which it needs one per entry. The 8 reading threads are now 32, also not measured.
+reads, of which it needs one per entry. The 8 reading threads are now 32. With them, at 7aab207 and a load average of 43
+to 136, it finished with a p99 lag of 238 ms and restarts of up to 33 s; the healthy p99 of that run was 90 ms.
+
+**The 50 ms target is therefore not shown.** The only quiet rolling restart, at be327c4 and before the fixes under "Wrong
+turns", had a p99 lag of 209 ms and restarts of 17 s. On one machine a restarting node shares the disk and the cores with
+the others. In a rolling restart, the next node's sources also go to the node that has just started, all at once, because
+that is their only other serving replica.
 
 ## Slow leaders
 
