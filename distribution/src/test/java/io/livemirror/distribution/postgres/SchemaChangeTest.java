@@ -103,6 +103,22 @@ class SchemaChangeTest extends MirrorTestBase {
     }
 
     @Test
+    void changeOfANestedTypeReloadsItsText() throws Exception {
+        shard.execute("""
+                CREATE TYPE grade AS ENUM ('low', 'high');
+                CREATE TYPE grade_range AS RANGE (subtype = grade);
+                CREATE TYPE point_2d AS (x int, y int);
+                CREATE TYPE route AS (stops point_2d[], grades grade_range);
+                CREATE TABLE trip (id int PRIMARY KEY, r route);
+                INSERT INTO trip VALUES (1, ROW(ARRAY[ROW(1, 2)::point_2d], '[low,high]'))""");
+        waitUntilEqual(shard, "TABLE trip");
+        shard.execute("ALTER TYPE grade RENAME VALUE 'low' TO 'minimal'");
+        waitUntilEqual(shard, "TABLE trip");
+        shard.execute("ALTER TYPE point_2d DROP ATTRIBUTE y");
+        waitUntilEqual(shard, "TABLE trip");
+    }
+
+    @Test
     void changesOutsideThePublishedSchemaAreLoaded() throws Exception {
         Shard second = createShard();
         second.execute(CREATE_TABLE, "DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLES IN SCHEMA public");

@@ -79,7 +79,10 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                  AND CASE c.relreplident WHEN 'i' THEN k.indisreplident ELSE k.indisprimary END
             ORDER BY 2, 3""";
 
-    /** The recursion follows a domain to its base type. Version 18 can publish stored generated columns. */
+    /**
+     * The first recursion follows a domain to its base type, and the second finds the types whose text a value contains.
+     * Version 18 can publish stored generated columns.
+     */
     private static final String COLUMNS_QUERY = PUBLISHED_RELATIONS + """
             , typed AS (
                 SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text AS row_version,
@@ -96,12 +99,19 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                    base_modifier,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
-                   CASE WHEN y.typcategory IN ('A', 'C', 'E') THEN ARRAY(
-                        SELECT 'enum value ' || e.oid || ':' || e.xmin FROM pg_enum e WHERE e.enumtypid IN (y.oid, y.typelem)
+                   CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace THEN ARRAY(
+                        WITH RECURSIVE contained(oid) AS (
+                            SELECT y.oid
+                            UNION
+                            SELECT part.oid FROM contained JOIN pg_type t ON t.oid = contained.oid CROSS JOIN LATERAL (
+                                SELECT t.typelem UNION ALL SELECT t.typbasetype
+                                UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = t.typrelid AND f.attnum > 0
+                                UNION ALL SELECT r.rngsubtype FROM pg_range r WHERE t.oid IN (r.rngtypid, r.rngmultitypid)) part(oid))
+                        SELECT 'enum value ' || e.oid || ':' || e.xmin FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
                         UNION ALL
                         SELECT 'composite type ' || t.oid || ':' || string_agg(f.attisdropped::text, ',' ORDER BY f.attnum)
-                        FROM pg_type t JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0
-                        WHERE t.oid IN (y.oid, y.typelem) GROUP BY t.oid) END AS versions
+                        FROM contained JOIN pg_type t ON t.oid = contained.oid
+                        JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0 GROUP BY t.oid) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
 
     /** Reads the publication in the connection's open REPEATABLE READ transaction. */
