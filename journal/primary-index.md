@@ -50,6 +50,8 @@ around it. They are now marked for random access and requested with the batch. I
 12 M updates, that took an update from 46 to 36 µs and the bytes read from 167 to 117 MB, in one run each. The run on
 virtual machines was not repeated for this entry. [cold-reads.md](cold-reads.md) replaced this read-ahead.
 
+The hash table's buckets and the stages of a lookup were later redesigned; see [replay-cost.md](replay-cost.md).
+
 ## Wrong guesses
 
 - Tracking codes were expected to skip the write buffer's dictionary, being unique. Versions of hot rows repeat them, so
