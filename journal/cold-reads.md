@@ -32,7 +32,17 @@ One run each, on shared virtual machines. The first three rows have 6 sources an
 | 256 KiB ahead; columns opened on first use; shallow stacks for the threads that own mappings; a 384 MiB heap | 440,000 changes/s with a constant backlog, until rewrites began to read 1.5 GB/s |
 | The same with 3 sources and 1.1 billion rows | 5,000 changes/s, with 2,500 major faults a second of 200 KB each |
 | Exact ranges for background jobs | No change with 1.1 billion rows |
-| Consecutive row id maps are not touched | Reads of 4 KiB, 50,000 to 65,000 a second while catching up |
+| Consecutive row id maps are not touched | 135,000 changes/s per source while catching up, at 1.4 reads per cold change |
+| Every inactive page is requested ahead; shared pages are activated at once; free buffer pages are released (together) | 1.2 reads per cold change at 73,000 changes/s, and a median lag of 10 ms |
+
+## What is left
+
+- With four replicas per node, p99 lag was 131 ms. Reaching a safepoint took up to 128 ms there, dozens of times in two
+  minutes. The thread that caused it was not identified: a profile of safepoints on the run with two replicas had no long one.
+- The query load still reads around each fault. With 250 million rows it took 1.4 GB/s of the disk, and replay fell behind.
+  Scans need exact ranges, as background jobs now have, and a limit on their share of the disk.
+- A scan of columns that are only in S3 fetched 15 to 30 MB/s per node from a store of five 2-core machines. It makes up to
+  three requests in sequence per column and file.
 
 ## What the kernel does
 
