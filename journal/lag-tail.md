@@ -48,6 +48,11 @@ With 200 sources at 3.5 M/s, lag grew to 2.4 s between sending and receiving. Al
 network threads, because opening a source advanced the round robin twice. A profile of the log thread then showed a tenth
 of its time in truncations, each of which decoded all headers since the previous one.
 
+With both fixed (24e64fb), 200 sources pass at 50,000 changes/s with a p99 lag of 14 ms on 8 cores. At 3.5 M/s they still
+fail, with 26 / 62 ms on 19 cores. The cost is per batch, of which there are 50,000 a second, each with its own
+acknowledgement. Before the fixes the log thread was already 75% busy, which makes it the likely limit. Acknowledging
+several batches at once was not built, because it would delay a client that waits for each commit.
+
 ## What did not help
 
 | Attempt | Result |
