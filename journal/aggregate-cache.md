@@ -70,6 +70,9 @@ earlier at low priority. Samples on one node in 10 s, over 200 M rows on a busy 
 The query's share halves, and the total rises by a quarter. The guess was a sixth: sparse deletions share fewer pages, and each row
 group costs about 12 µs however little has changed.
 
+On an idle machine without AVX-512, switching refreshes off and on within one run at 3.5 M changes/s gave a dashboard p50 / p99 per
+10 s of 15 / 31-34 ms without and 10-11 / 20-22 ms with them, among the answered queries.
+
 `min` and `max` keep a group's four best values, so that deleting its maximum seldom causes a scan, and a repeated aggregate waits
 briefly for the replica that has its partials. Neither was measured by itself.
 

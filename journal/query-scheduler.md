@@ -77,9 +77,15 @@ AVX-512. The tables grew meanwhile, so later phases are at a disadvantage.
 unprivileged process cannot raise such a thread again. With 12 slots at nice 10 it was up to 123 ms. The twelve longest waits all fell
 in those two phases.
 
-Four later changes were measured only together: dashboards stay in the foreground for 200 ms
+Four later changes were measured together: dashboards stay in the foreground for 200 ms
 instead of 50, on a third of the slots; their [refreshes](aggregate-cache.md#refreshing-ahead) run in the background; foreground
 threads have a 1 ms time slice; and the oldest scan goes first.
+
+With all of them, at c1aa4d6 on the slow machine, the scenario **still misses**. Over 200 M rows, p99 lag per 10 s was 22 to 43 ms
+before the scans, and 385, 1,423 and 1,059 ms with them. Dashboard p99 went from 20 to 146-290 ms, with 853 refusals, at 5.3 scans/s.
+Replay then used 7.6 cores and waited for 14, and storage jobs used 3.5. The pool's minimum of three slots per node is probably too
+much there, but with fewer the scans would exceed 30 s. Over 100 M rows on a faster, shared machine, the second 10 s of scans had a p99
+lag of 44 ms against 39 without, and a dashboard p99 of 41 ms against 30; the first 10 s had 48 and 153 ms.
 
 **Wrong guess: deadlines of 20 and 100 ms order dashboards before scans.** With 60 scans waiting, every deadline was in the past, so
 the order was that of arrival and a cold dashboard took 1 to 4 s. The steps now exceed a round of the queue.

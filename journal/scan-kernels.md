@@ -80,3 +80,7 @@ has few values, and partial states are partitioned once beside the data and agai
 `bin/livemirror bench --scenario scan-comparison --rate 1000000 --rows 100000000 --duration 20s --warm-up 15s` on a quiet
 32-core AMD EPYC machine, at commit 3721018: the geometric mean of the 13 queries is 2.88 times DuckDB's speed when idle, and
 the lowest is 1.53. Under the change load they take 1.55 times their idle time, which misses the goal of 1.2.
+
+Most of that was contention for cores. With 12 cores reserved for query threads in both cases, the factor is 1.16 (c1aa4d6, one run
+with `--duration 21s --warm-up 9s` on a machine without AVX-512). The earlier figure also timed the queries' first runs, before
+they were compiled.
