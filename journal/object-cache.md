@@ -30,6 +30,23 @@ that nothing has verified go first, and need no coordination at all.
 - The first version wrote the unaligned start of a suffix request to the file without counting it, and exceeded its bound by
   4% in the test. It also sorted all objects for each refused background fetch, which took 0.75 cores with 9,000 files.
 
+## Files whose objects are deleted
+
+The first version retained only replaced files, and assumed that a table's files are never garbage. After a power loss of
+three nodes, a follower adopted a rewrite that had been announced but was in no checkpoint. The new uploader kept the
+older inputs and deleted the rewrite. The follower kept it, because its name was newer, and had not cached it. Once that
+follower led, each flush and checkpoint of the source failed with 404. The simulator's object store has no partial
+mappings, so it could not find this, and still cannot. `RemoteStoreTest` reproduces it.
+
+| Option | Result |
+| --- | --- |
+| A longer deletion delay | Does not help: the follower never releases the file. |
+| Download everything before leading | Needs a disk as large as the data, and leaves a follower's queries failing. |
+| Restore at each 404 | A restore can take longer than the deletion delay, so it could repeat forever. |
+| Retain each file that a committed manifest makes garbage. Restore if it is already deleted and no adoption replaces it. | Chosen |
+
+Pins are still not tracked across nodes, so only the uploader's own pins postpone a deletion.
+
 ## Measured
 
 With `cache_size = "17g"` and 28 GB of files in use per node, the disks held 18 to 19 GB including the log. A restart of all

@@ -18,7 +18,7 @@ the second copy and 46 without the first.
 | What does a checkpoint do with buffers? | Write a separate copy and keep them; or wait for their normal flush, which drops rows that replay from the cut still needs | Flush them. Nothing is written twice, and followers adopt the files. |
 | Where is the cut? | At the horizon, which needs no history but stops log truncation while a source is down | At the replay position, with the history above the horizon |
 | Transactions that span batches | Apply at once and roll back, which a lock-free reader cannot tolerate | The log holds the fragments until the commit is saved. |
-| Files that pins or followers still read | Track them across nodes | Nothing: a mapping outlives the deletion. |
+| Files that pins or followers still read | Track them across nodes | Nothing: a mapping outlives the deletion. With S3 [that no longer holds](object-cache.md#files-whose-objects-are-deleted). |
 
 Rewrites are chosen by rows freed per row copied, with a file counted as 21,845 dead rows. They must break even until
 28.5% of a table's rows are dead. Merging counts only if it triples the largest input, which bounds how often a row moves.

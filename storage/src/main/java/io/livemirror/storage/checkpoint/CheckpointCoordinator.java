@@ -1,6 +1,8 @@
 package io.livemirror.storage.checkpoint;
 
 import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.maintenance.FileRetention;
+import io.livemirror.storage.maintenance.GarbageObjects;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.Task;
@@ -12,7 +14,6 @@ import io.livemirror.storage.table.SourceTables;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class CheckpointCoordinator {
     /** How long a refused checkpoint holds back new flushes, so that it can start once the running ones end. */
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long MANIFEST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final MaintenanceContext context;
     private final SourceContext source;
@@ -46,8 +47,7 @@ public final class CheckpointCoordinator {
     private long nextReadNanos;
     private long waitingUntilNanos;
 
-    /** The objects whose names are before {@code firstRetainedName} and not in {@code referencedNames} are garbage. */
-    private record PendingDeletion(long dueNanos, ObjectName firstRetainedName, Set<ObjectName> referencedNames) {}
+    private record PendingDeletion(long dueNanos, GarbageObjects garbage) {}
 
     public CheckpointCoordinator(
             MaintenanceContext context, SourceTables tables, MaintenanceScheduler scheduler, StoreListener listener) {
@@ -62,9 +62,12 @@ public final class CheckpointCoordinator {
     }
 
     public void restoreCheckpoint(String checkpointName) throws IOException {
-        Manifest manifest = Manifest.readManifest(source.objects(), parseName(checkpointName));
+        ObjectName name = parseName(checkpointName);
+        Manifest manifest = Manifest.readManifest(source.objects(), name);
         new CheckpointRestorer(source, tables, manifest).restoreState();
-        role.setCommittedNames(manifest.collectReferencedNames());
+        GarbageObjects garbage = manifest.describeGarbage(name);
+        role.setCommittedNames(garbage.referencedNames());
+        scheduler.getRetention().setGarbage(garbage);
     }
 
     private static ObjectName parseName(String checkpointName) {
@@ -147,21 +150,26 @@ public final class CheckpointCoordinator {
         long nowNanos = source.clock().getMonotonicNanos();
         if (unreadName != null && !isReading && nowNanos - nextReadNanos >= 0) {
             isReading = true;
-            nextReadNanos = nowNanos + MANIFEST_RETRY_NANOS;
+            nextReadNanos = nowNanos + RETRY_NANOS;
             context.jobs().submitTask(new ManifestReadTask(unreadName), _ -> isReading = false);
         }
         if (!pendingDeletions.isEmpty() && nowNanos - pendingDeletions.getFirst().dueNanos >= 0) {
-            context.jobs().submitTask(new GarbageDeletionTask(pendingDeletions.removeFirst()), _ -> {});
+            GarbageObjects garbage = pendingDeletions.removeFirst().garbage();
+            if (scheduler.getRetention().hasPinnedFile(garbage)) {
+                pendingDeletions.addFirst(new PendingDeletion(nowNanos + RETRY_NANOS, garbage));
+            } else {
+                context.jobs().submitTask(new GarbageDeletionTask(garbage), _ -> {});
+            }
         }
     }
 
-    private void applyManifest(ObjectName name, Manifest manifest, Set<ObjectName> referencedNames) {
+    private void applyManifest(ObjectName name, Manifest manifest, GarbageObjects garbage) {
+        scheduler.getRetention().setGarbage(garbage);
         if (name.uploadTerm() == role.getTermNumber()) {
             pendingDeletions.add(new PendingDeletion(
                     source.clock().getMonotonicNanos()
                             + (source.objects().isRemote() ? REMOTE_DELETION_DELAY_NANOS : DELETION_DELAY_NANOS),
-                    new ObjectName(name.uploadTerm(), manifest.firstRetainedNumber(), name.kind()),
-                    referencedNames));
+                    garbage));
         } else if (role.getTermNumber() == 0) {
             for (Manifest.Table table : manifest.tables()) {
                 table.files()
@@ -171,14 +179,14 @@ public final class CheckpointCoordinator {
         }
         if (name.equals(unreadName)) {
             unreadName = null;
-            role.setCommittedNames(referencedNames);
+            role.setCommittedNames(garbage.referencedNames());
         }
     }
 
     private final class ManifestReadTask implements Task {
         private final ObjectName name;
         private @Nullable Manifest manifest;
-        private Set<ObjectName> referencedNames = Set.of();
+        private @Nullable GarbageObjects garbage;
 
         ManifestReadTask(ObjectName name) {
             this.name = name;
@@ -187,30 +195,28 @@ public final class CheckpointCoordinator {
         @Override
         public void prepare() throws IOException {
             manifest = Manifest.readManifest(source.objects(), name);
-            referencedNames = manifest.collectReferencedNames();
+            garbage = manifest.describeGarbage(name);
         }
 
         @Override
         public void install() {
-            if (manifest != null) {
-                applyManifest(name, manifest, referencedNames);
+            if (manifest != null && garbage != null) {
+                applyManifest(name, manifest, garbage);
             }
         }
     }
 
-    /** Pins and other replicas need no protection from it, because their mappings outlive a deletion. */
+    /** A local mapping outlives the deletion. With a remote store, {@link FileRetention} protects the readers. */
     private final class GarbageDeletionTask implements Task {
-        private final PendingDeletion deletion;
+        private final GarbageObjects garbage;
 
-        GarbageDeletionTask(PendingDeletion deletion) {
-            this.deletion = deletion;
+        GarbageDeletionTask(GarbageObjects garbage) {
+            this.garbage = garbage;
         }
 
         @Override
         public void prepare() throws IOException {
-            source.objects()
-                    .deleteObjects(name ->
-                            name.compareTo(deletion.firstRetainedName) < 0 && !deletion.referencedNames.contains(name));
+            source.objects().deleteObjects(garbage::containsName);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.livemirror.storage.checkpoint;
 
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.storage.maintenance.GarbageObjects;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
@@ -38,12 +39,13 @@ record Manifest(
         return Envelope.decodeJson(objects.readObject(name), Manifest.class, objects.formatKey(name));
     }
 
-    Set<ObjectName> collectReferencedNames() {
+    /** Returns what the commit of this manifest under {@code name} makes garbage. */
+    GarbageObjects describeGarbage(ObjectName name) {
         Set<ObjectName> names = new HashSet<>(deletionObjects);
         for (Table table : tables) {
             table.files.forEach(file -> names.add(file.name()));
             table.runs.forEach(run -> names.add(run.name()));
         }
-        return names;
+        return new GarbageObjects(new ObjectName(name.uploadTerm(), firstRetainedNumber, name.kind()), names, horizon);
     }
 }

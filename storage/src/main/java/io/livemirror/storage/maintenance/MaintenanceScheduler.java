@@ -48,7 +48,7 @@ public final class MaintenanceScheduler {
     private final SequencedSet<TableEntry> dueEntries = new LinkedHashSet<>();
     private final JobSlot historySpillSlot;
     private final JobSlot bufferSpillSlot;
-    private final JobSlot retentionSlot;
+    private final FileRetention retention;
     private long checkpointTimestamp = Long.MAX_VALUE;
     private long lastRoundNanos;
     private long roundCount;
@@ -82,7 +82,8 @@ public final class MaintenanceScheduler {
         source = context.source();
         historySpillSlot = new JobSlot(context, this::requestRound);
         bufferSpillSlot = new JobSlot(context, this::startBufferSpill);
-        retentionSlot = new JobSlot(context, this::startFileRetention);
+        retention = new FileRetention(
+                context, tables, (table, group) -> getEntry(table).maintenance.awaitsAdoption(group));
         lastRoundNanos = source.clock().getMonotonicNanos();
     }
 
@@ -100,6 +101,10 @@ public final class MaintenanceScheduler {
                 entry.requestVisit();
             }
         }
+    }
+
+    public FileRetention getRetention() {
+        return retention;
     }
 
     public boolean blocksCheckpoint() {
@@ -153,8 +158,8 @@ public final class MaintenanceScheduler {
             historyBytes +=
                     new HistoryCollector(source, source.snapshots().capturePins()).collectRetiredGroups(retiredGroups);
             startBufferSpill();
-            startFileRetention();
         }
+        retention.startJob();
         accountHistory(historyBytes);
         startHistorySpill(nowNanos);
     }
@@ -226,14 +231,6 @@ public final class MaintenanceScheduler {
                 bufferSpillSlot.submitTask(new BufferSpillTask(source, retired.group()));
                 return;
             }
-        }
-    }
-
-    private void startFileRetention() {
-        long nowNanos = source.clock().getMonotonicNanos();
-        if (source.objects().isRemote() && retentionSlot.isReady(nowNanos)) {
-            retentionSlot.submitTask(FileRetentionTask.findTask(
-                    source.snapshots().getRetiredParts().listGroups(), nowNanos));
         }
     }
 

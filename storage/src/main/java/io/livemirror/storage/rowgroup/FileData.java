@@ -29,7 +29,8 @@ public final class FileData extends RowData {
     private final DataFile file;
     private final RowIdMap rowIds;
     private final int schemaVersion;
-    private volatile boolean needsObject;
+    private volatile @Nullable ObjectName neededObject;
+    private volatile @Nullable ObjectName missingObject;
 
     /** Opens the file in {@code mapping}, which it then owns. */
     public FileData(Mapping mapping, String name) {
@@ -52,25 +53,31 @@ public final class FileData extends RowData {
     public static FileData openObject(SourceObjects objects, ObjectName name, Download download) throws IOException {
         return objects.openOnDemand(name, download, mapping -> {
             FileData data = new FileData(mapping, objects.formatKey(name));
-            data.needsObject = objects.isRemote();
+            data.neededObject = objects.isRemote() ? name : null;
             mapping.getContent().allowEviction(data.file.getSectionOffset(ROW_IDS_SECTION), data::mayHaveReaders);
             return data;
         });
     }
 
-    /** Returns whether a read can fetch from the object store. */
-    public boolean needsObject() {
-        return needsObject;
+    /** Returns the object from which a read can fetch, or null if there is none. */
+    public @Nullable ObjectName findNeededObject() {
+        return neededObject;
+    }
+
+    /** Returns the object if {@link #retainLocally} has found it deleted, so that the file stays incomplete. */
+    public @Nullable ObjectName findMissingObject() {
+        return missingObject;
     }
 
     /** Fetches the whole file and keeps it on the local disk until it is freed. Blocks. */
     public void retainLocally() throws IOException {
         try {
             mapping.getContent().retainObject();
-            needsObject = false;
+            neededObject = null;
         } catch (NoSuchFileException e) {
             // No later attempt can succeed.
-            needsObject = false;
+            missingObject = neededObject;
+            neededObject = null;
             throw e;
         }
     }
