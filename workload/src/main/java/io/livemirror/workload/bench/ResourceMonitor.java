@@ -68,11 +68,7 @@ final class ResourceMonitor implements AutoCloseable {
 
     /** Returns the increase per second of a cumulative field. */
     double computeRate(TimeWindow window, ToDoubleFunction<ResourceSample> field) {
-        double[] values = listValues(window, field);
-        double[] times = listValues(
-                window, sample -> Double.isFinite(field.applyAsDouble(sample)) ? sample.timestampMicros() : Double.NaN);
-        int last = Math.min(values.length, times.length) - 1;
-        return last < 1 ? Double.NaN : (values[last] - values[0]) * 1e6 / (times[last] - times[0]);
+        return ResourceSample.computeRate(samples, window, field);
     }
 
     /** Returns null without a local cluster. */

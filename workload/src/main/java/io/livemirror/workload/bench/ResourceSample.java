@@ -1,5 +1,8 @@
 package io.livemirror.workload.bench;
 
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
 /**
  * The resource use of all nodes at one time. A value that could not be measured is NaN.
  *
@@ -22,4 +25,34 @@ record ResourceSample(
         double deadRowCount,
         double backlogRowCount,
         double fileBytes,
-        double rewriteCount) {}
+        double rewriteCount) {
+    /**
+     * Returns the increase per second of a cumulative field. On a loaded machine one sample can take longer than a short
+     * {@code window}. If that has fewer than two, the nearest sample on each side of it is used as well.
+     */
+    static double computeRate(List<ResourceSample> samples, TimeWindow window, ToDoubleFunction<ResourceSample> field) {
+        List<ResourceSample> measured = samples.stream()
+                .filter(sample -> Double.isFinite(field.applyAsDouble(sample)))
+                .toList();
+        int firstIndex = countSamplesBefore(measured, window.startMicros());
+        int lastIndex = countSamplesBefore(measured, window.endMicros()) - 1;
+        if (lastIndex <= firstIndex) {
+            firstIndex = Math.max(0, firstIndex - 1);
+            lastIndex = Math.min(measured.size() - 1, lastIndex + 1);
+        }
+        if (lastIndex <= firstIndex) {
+            return Double.NaN;
+        }
+        ResourceSample first = measured.get(firstIndex);
+        ResourceSample last = measured.get(lastIndex);
+        return (field.applyAsDouble(last) - field.applyAsDouble(first))
+                * 1e6
+                / (last.timestampMicros - first.timestampMicros);
+    }
+
+    private static int countSamplesBefore(List<ResourceSample> samples, long micros) {
+        return (int) samples.stream()
+                .filter(sample -> sample.timestampMicros < micros)
+                .count();
+    }
+}
