@@ -28,6 +28,17 @@ for 0.1.0 nodes in a rolling upgrade. Each checkpoint now uploads a small `posit
 Writing the command showed a second defect. A source with three empty disks starts again at index 1, and its first
 checkpoint, 10 s later, reused the names of the lost log's first objects. A source without a watermark now writes none.
 
+## The time for a repair
+
+A leader that had lost a table first postponed its checkpoints until its oldest entry held 30% of the log. That measure
+counts what all sources have written since, so with 52 sources at 116,000 changes/s the rows were dropped within 9 s of a
+restart. It now counts the source's own entries. That alone was not enough in the simulator: the source held the others'
+segments until the log was nearly full. Its entries are therefore copied forward once the others have truncated theirs.
+The first rule for this compared only sizes, and also copied a single source's entries during an object store outage.
+
+The manifest names the corrupt object, so that the error still does after the drop. The field is absent for every other
+table, because 0.1.0 refuses unknown fields.
+
 ## A source without a quorum
 
 It cannot truncate, and segments are freed in order. [replicated-log.md](replicated-log.md) removed the copying of entries,

@@ -2,6 +2,7 @@ package io.livemirror.storage;
 
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.storage.object.ObjectName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,10 @@ public interface SourceStore extends AutoCloseable {
     /** Returns the error of a table whose rows a corrupt object has made unreadable, or null. Thread-safe. */
     @Nullable
     String findCorruption();
+
+    /** Returns a corrupt object whose repair would bring a table's rows back, or null. Any thread may call it. */
+    @Nullable
+    ObjectName findRepairableObject();
 
     /** Thread-safe. */
     List<TableStatistics> getTableStatistics();

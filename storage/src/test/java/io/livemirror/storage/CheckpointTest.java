@@ -137,13 +137,14 @@ class CheckpointTest extends ReplicaPairTest {
         pair.finishDelayedWork();
         try (SnapshotPin lost = pair.pinSnapshot(pair.uploader, timestamp);
                 SnapshotPin intact = pair.pinSnapshot(pair.follower, timestamp)) {
-            assertThat(lost.findCorruption(TABLE_ID)).contains(key + " is corrupt");
+            assertThat(lost.findCorruption(TABLE_ID)).contains(key + " is corrupt", "restore that object");
             pair.assertSnapshot(intact);
         }
         pair.commitCheckpoint();
+        assertRowsAreDropped(key);
         pair.uploader.restartStore();
         pair.uploader.claimUploads();
-        assertThat(pair.uploader.getStore().findCorruption()).isNotNull();
+        assertRowsAreDropped(key);
 
         reloadTable();
     }
@@ -175,6 +176,16 @@ class CheckpointTest extends ReplicaPairTest {
                 .matches(error -> !ObjectName.isObjectCorruption((LivemirrorException) error));
         assertThatThrownBy(() -> DataFile.open(content, "sources/7/1-2.flush"))
                 .matches(error -> ObjectName.isObjectCorruption((LivemirrorException) error));
+    }
+
+    private void assertRowsAreDropped(String corruptKey) {
+        assertThat(pair.uploader.getStore().findCorruption()).contains(corruptKey);
+        assertThat(pair.uploader.getStore().findRepairableObject()).isNull();
+        try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark())) {
+            assertThat(pin.findCorruption(TABLE_ID))
+                    .contains(corruptKey, "dropped its rows", "reload the table")
+                    .doesNotContain("restore");
+        }
     }
 
     /** Also checks that both replicas agree on the row ids, because the follower adopts the new files. */

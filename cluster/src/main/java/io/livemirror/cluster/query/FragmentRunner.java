@@ -66,7 +66,7 @@ record FragmentRunner(
         if (corruption != null) {
             throw new LivemirrorException(
                     SqlState.DATA_CORRUPTED,
-                    "table \"%s\" of source \"%s\" is unreadable: %s; restore that object, or reload the table in that source"
+                    "table \"%s\" of source \"%s\" is unreadable: %s"
                             .formatted(table.formatName(), source.name(), corruption));
         }
         String problem = switch (source.pin().getTableState(table.id())) {

@@ -171,11 +171,11 @@ final class SourceReplica {
     private void repairCorruption() {
         ReplaySession damaged = session;
         String corruption = damaged == null ? null : damaged.findCorruption();
-        if (corruption == null || node.getClock().getMicros() < nextRepairMicros) {
+        if (damaged == null || corruption == null || node.getClock().getMicros() < nextRepairMicros) {
             return;
         }
         nextRepairMicros = node.getClock().getMicros() + REPAIR_RETRY_MICROS;
-        ObjectName name = ObjectName.findName(corruption);
+        ObjectName name = damaged.findRepairableObject();
         if (name != null) {
             LOGGER.error("Trying to repair an object of sourceId={}: {}", definition.id(), corruption);
             node.getRepairs()

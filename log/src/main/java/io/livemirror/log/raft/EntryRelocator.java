@@ -19,8 +19,11 @@ final class EntryRelocator {
     private static final int SPARSE_BUDGET_DIVISOR = 4;
 
     private static final int SPARSE_SIZE_RATIO = 1_000;
+    /** Any group is copied if it holds this fraction of the budget, and the other groups have truncated most of that. */
+    private static final int TRUNCATED_BUDGET_DIVISOR = 2;
 
     private final RaftGroup group;
+    private final ReplicatedLog node;
     private final GroupLog log;
     private final WriteAheadLog wal;
     private final long budgetBytes;
@@ -35,6 +38,7 @@ final class EntryRelocator {
 
     EntryRelocator(RaftGroup group, ReplicatedLog node) {
         this.group = group;
+        this.node = node;
         log = group.getLog();
         wal = node.getWal();
         budgetBytes = node.getOptions().budgetBytes();
@@ -81,6 +85,7 @@ final class EntryRelocator {
         long heldBytes = wal.countBytesSince(log.getFirstPosition());
         long idleBytes = wal.countBytesSince(log.getEntries().getPosition(durableIndex));
         return idleBytes > Math.max(budgetBytes / STALLED_BUDGET_DIVISOR, STALLED_SIZE_RATIO * sizeBytes)
-                || heldBytes > Math.max(budgetBytes / SPARSE_BUDGET_DIVISOR, SPARSE_SIZE_RATIO * sizeBytes);
+                || heldBytes > Math.max(budgetBytes / SPARSE_BUDGET_DIVISOR, SPARSE_SIZE_RATIO * sizeBytes)
+                || (heldBytes > budgetBytes / TRUNCATED_BUDGET_DIVISOR && node.isMostlyTruncated(heldBytes));
     }
 }

@@ -110,8 +110,12 @@ public final class GroupLog {
         return getLastIndex() - snapshot.index();
     }
 
+    long countAllBytes() {
+        return countBytes(snapshot.index(), getLastIndex());
+    }
+
     long computeMeanEntryBytes() {
-        return countBytes(snapshot.index(), getLastIndex()) / Math.max(1, getEntryCount());
+        return countAllBytes() / Math.max(1, getEntryCount());
     }
 
     long getLastTerm() {

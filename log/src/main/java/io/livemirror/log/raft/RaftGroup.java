@@ -173,6 +173,14 @@ public final class RaftGroup {
         return node.computeRetention(log);
     }
 
+    /** Returns the fraction of the node's log budget, on disk or on the heap, that this group's own entries take. */
+    public double computeOwnShare() {
+        LogOptions options = node.getOptions();
+        return Math.max(
+                (double) log.countAllBytes() / options.budgetBytes(),
+                (double) log.getEntryCount() / options.maxEntryCount());
+    }
+
     /** Returns the highest index that no responsive follower of this member needs any more. */
     public long computeReplicatedIndex() {
         return leadership == null ? commitIndex : Math.min(commitIndex, leadership.computeReplicatedIndex());

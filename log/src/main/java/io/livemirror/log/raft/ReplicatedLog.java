@@ -193,6 +193,13 @@ public final class ReplicatedLog implements Closeable {
                 (double) sharedEntryCount / options.maxEntryCount());
     }
 
+    /** Returns whether some group has truncated the older half of the last {@code heldBytes}, and most of them are free. */
+    boolean isMostlyTruncated(long heldBytes) {
+        List<GroupLog> logs = groups.values().stream().map(RaftGroup::getLog).toList();
+        return logs.stream().anyMatch(log -> wal.countBytesSince(log.getFirstPosition()) < heldBytes / 2)
+                && logs.stream().mapToLong(GroupLog::countAllBytes).sum() < heldBytes / 2;
+    }
+
     boolean isStopping() {
         return stopping;
     }

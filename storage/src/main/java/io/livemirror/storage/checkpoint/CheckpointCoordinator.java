@@ -165,6 +165,7 @@ public final class CheckpointCoordinator {
 
     private void applyManifest(ObjectName name, Manifest manifest, GarbageObjects garbage) {
         scheduler.getRetention().setGarbage(garbage);
+        manifest.tables().forEach(this::recordDroppedRows);
         if (name.uploadTerm() == role.getTermNumber()) {
             pendingDeletions.add(new PendingDeletion(
                     source.clock().getMonotonicNanos()
@@ -180,6 +181,14 @@ public final class CheckpointCoordinator {
         if (name.equals(unreadName)) {
             unreadName = null;
             role.setCommittedNames(garbage.referencedNames());
+        }
+    }
+
+    private void recordDroppedRows(Manifest.Table table) {
+        if (table.epochs().getLast().isLost()) {
+            source.snapshots()
+                    .getCorruptions()
+                    .replace(table.schema().id(), table.describeDroppedRows(source.objects()));
         }
     }
 

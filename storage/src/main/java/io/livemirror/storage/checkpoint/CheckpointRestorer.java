@@ -68,7 +68,7 @@ final class CheckpointRestorer {
         table.getTimeline().setNextRowId(stored.nextRowId());
         table.setEpochs(stored.epochs());
         if (table.getCurrentEpoch().isLost()) {
-            table.loseRows("an object of the table was corrupt, and a checkpoint has since dropped its rows");
+            table.loseRows(stored.describeDroppedRows(context.objects()));
             return;
         }
         List<RowGroup> groups = new ArrayList<>();

@@ -10,6 +10,7 @@ import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one table at a checkpoint's cut. Capturing it copies no rows and no history.
@@ -33,7 +35,8 @@ record TableCut(
         HistorySnapshot insertions,
         List<Group> groups,
         List<RangeObject> runs,
-        List<FileWriteTask> flushes) {
+        List<FileWriteTask> flushes,
+        @Nullable TableCorruption corruption) {
     /** A row group with its deletions up to the cut. If it {@code isFlushed}, the checkpoint has a new file in its place. */
     record Group(RowGroup group, DeletionChain.Snapshot deletions, boolean isFlushed) {}
 
@@ -60,7 +63,8 @@ record TableCut(
                         .toList(),
                 plans.stream()
                         .map(sources -> new FileWriteTask(context, table, sources, role, term))
-                        .toList());
+                        .toList(),
+                context.snapshots().getCorruptions().get(table.getId()));
     }
 
     void closeSnapshots() {
@@ -83,6 +87,7 @@ record TableCut(
             }
         }
         files.sort(Comparator.comparingLong(RangeObject::firstRowId));
-        return new Manifest.Table(schema, nextRowId, epochs, files, runs);
+        return new Manifest.Table(
+                schema, nextRowId, epochs, files, runs, corruption == null ? null : corruption.object());
     }
 }

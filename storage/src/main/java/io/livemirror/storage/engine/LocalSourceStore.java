@@ -16,15 +16,19 @@ import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.prefetch.BatchPrefetcher;
 import io.livemirror.storage.prefetch.DiskActivity;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -186,10 +190,22 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public @Nullable String findCorruption() {
-        Map<Integer, String> corruptions = context.snapshots().getCorruptions();
+        return selectCorruption().map(TableCorruption::description).orElse(null);
+    }
+
+    @Override
+    public @Nullable ObjectName findRepairableObject() {
+        return selectCorruption()
+                .filter(TableCorruption::isRepairable)
+                .map(TableCorruption::object)
+                .orElse(null);
+    }
+
+    private Optional<TableCorruption> selectCorruption() {
+        Map<Integer, TableCorruption> corruptions = context.snapshots().getCorruptions();
         return corruptions.isEmpty()
-                ? null
-                : corruptions.values().stream().findFirst().orElse(null);
+                ? Optional.empty()
+                : corruptions.values().stream().max(Comparator.comparing(TableCorruption::isRepairable));
     }
 
     @Override

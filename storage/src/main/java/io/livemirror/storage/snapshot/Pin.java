@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * reference, so that a concurrent {@link #close} cannot unmap them.
  */
 public final class Pin extends ReferenceCounted implements SnapshotPin {
+    private static final TableCorruption PAST_CORRUPTION =
+            new TableCorruption("an object was corrupt at this snapshot", null, false);
+
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final SnapshotRegistry registry;
     private final long timestamp;
@@ -62,7 +65,9 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     public @Nullable String findCorruption(int tableId) {
         TableVersion table = findTable(tableId);
         return table != null && table.findEpoch(timestamp).isLost()
-                ? registry.getCorruptions().getOrDefault(tableId, "an object was corrupt at this snapshot")
+                ? registry.getCorruptions()
+                        .getOrDefault(tableId, PAST_CORRUPTION)
+                        .formatMessage()
                 : null;
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotRegistry {
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
     private final RetiredParts retiredParts = new RetiredParts();
-    private final Map<Integer, String> corruptionsByTableId = new ConcurrentHashMap<>();
+    private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
     private volatile SourceVersion version = new SourceVersion(0, Map.of(), Set.of());
     private volatile long watermark = SourceStore.NO_TIMESTAMP;
     private volatile long horizon = SourceStore.NO_TIMESTAMP;
@@ -41,7 +41,7 @@ public final class SnapshotRegistry {
     }
 
     /** Returns the error of each table whose current epoch {@linkplain TableEpoch#isLost is lost}. */
-    public Map<Integer, String> getCorruptions() {
+    public Map<Integer, TableCorruption> getCorruptions() {
         return corruptionsByTableId;
     }
 

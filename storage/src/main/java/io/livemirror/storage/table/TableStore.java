@@ -11,6 +11,7 @@ import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import io.livemirror.storage.snapshot.RowGroupList;
+import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.snapshot.TableVersion;
 import java.util.ArrayList;
@@ -250,14 +251,15 @@ public final class TableStore {
         if (!ObjectName.isObjectCorruption(error)) {
             throw error;
         }
-        loseRows(String.valueOf(error.getMessage()));
+        String description = String.valueOf(error.getMessage());
+        loseRows(new TableCorruption(description, ObjectName.findName(description), true));
     }
 
     /**
      * Gives up all rows because of {@code corruption}, so that the source's other tables can continue. Until the table
      * is truncated it stores no changes: without the earlier rows they would be wrong, and other replicas adopt files.
      */
-    public void loseRows(String corruption) {
+    public void loseRows(TableCorruption corruption) {
         context.snapshots().getCorruptions().put(id, corruption);
         sealBuffer();
         recentKeys.close();

@@ -98,7 +98,7 @@ public final class ReplaySession {
         feedEntries(tail, Math.min(prefetchedIndex, committed.getBoundaryIndex()));
         if (clock.getMicros() >= nextTickMicros) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
-            replayer.tick(horizonMicros, schedule.isDue(awaitsRepair()) && uploadTerm > 0);
+            replayer.tick(horizonMicros, schedule.isDue(findRepairableObject() != null) && uploadTerm > 0);
         }
     }
 
@@ -122,6 +122,14 @@ public final class ReplaySession {
             return error.getMessage();
         }
         return store == null ? null : store.findCorruption();
+    }
+
+    /** Returns the object of {@link #findCorruption}, or null if repairing it would not help. */
+    public @Nullable ObjectName findRepairableObject() {
+        if (failure instanceof LivemirrorException error && error.isCorruption()) {
+            return ObjectName.findName(String.valueOf(error.getMessage()));
+        }
+        return store == null ? null : store.findRepairableObject();
     }
 
     public @Nullable String getCheckpointError() {
@@ -153,11 +161,6 @@ public final class ReplaySession {
     /** Closes the store, and then runs {@code continuation} on a thread that may block. */
     public void close(Runnable continuation) {
         replayer.close(continuation);
-    }
-
-    private boolean awaitsRepair() {
-        String corruption = findCorruption();
-        return corruption != null && ObjectName.findName(corruption) != null;
     }
 
     private void updateUploader(@Nullable LogTail tail) {

@@ -68,6 +68,25 @@ class ObjectRecoveryTest {
     }
 
     @Test
+    void changesOfOtherSourcesDoNotShortenTheTimeForARepair() throws IOException {
+        Map<String, byte[]> originals = corruptDataFiles();
+        cluster.sendIntervalNanos = 10 * Scheduler.MILLISECOND;
+        List<SimulatedSender> others = List.of(cluster.addSender(), cluster.addSender(), cluster.addSender());
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        sender.generates = true;
+        cluster.waitUntil(
+                "both replicas notice", () -> findCorruption(first) != null && findCorruption(second) != null);
+        scheduler.runFor(20 * Scheduler.SECOND);
+        assertThat(others).allMatch(SimulatedSender::isSaving);
+        assertThat(findCorruption(first)).contains(" is corrupt");
+
+        originals.forEach((key, content) -> cluster.objectStore.reliableStore.put(key, MemorySegment.ofArray(content)));
+
+        waitUntilRepaired(first, second);
+    }
+
+    @Test
     void sourceThatHasLostATableStillTruncatesItsLog() throws IOException {
         corruptDataFiles();
         cluster.nodes.forEach(SimulatedNode::kill);
