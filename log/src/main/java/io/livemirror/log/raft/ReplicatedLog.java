@@ -87,8 +87,8 @@ public final class ReplicatedLog implements Closeable {
     }
 
     /**
-     * Sets the callback that may open a group whose candidate asks for this node's vote. A node that has lost its disk
-     * can still be a voter of a group that is moving away from it.
+     * Sets the callback that may open a group whose candidate or leader contacts this node. A node that has lost its
+     * disk can still be a voter of a group that is moving away from it.
      */
     public void setUnknownGroupHandler(IntConsumer handler) {
         unknownGroupHandler = handler;
@@ -274,7 +274,7 @@ public final class ReplicatedLog implements Closeable {
                     RaftGroup group = groups.get(message.groupId());
                     if (group != null) {
                         group.onMessage(senderNodeId, message);
-                    } else if (message instanceof Message.VoteRequest) {
+                    } else if (message instanceof Message.VoteRequest || message instanceof Message.Append) {
                         unknownGroupHandler.accept(message.groupId());
                     }
                 }

@@ -78,6 +78,21 @@ class MembershipTest {
     }
 
     @Test
+    void voterWithAnEmptyDiskAnswersItsLeaderAfterThePlacementHasMovedOn() {
+        moveAndSettle(List.of(1, 2, 4));
+        cluster.getNode(4).cutPower();
+        cluster.getNode(4).wipeDisk();
+        // Node 2 keeps node 1 from resigning, but counts in no quorum until node 4 has answered.
+        cluster.getNode(2).kill();
+        cluster.getNode(2).start();
+        assertThat(sender.isSaving()).isFalse();
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        cluster.getNode(4).start();
+
+        cluster.checkConvergence();
+    }
+
+    @Test
     void thirdVoterJoinsOnlyWhenBothOthersKnowOfIt() {
         moveAndSettle(List.of(1, 2));
         cluster.getNode(2).process.pause();
