@@ -40,6 +40,8 @@ def add_external_faults(path, events):
         events.append(
             {"type": "phase", "name": name, "start_time": start_time, "time": min(recovery_times, default=last_time)}
         )
+        if effect == "store_outage":
+            events.append({"type": "store_outage", "start_time": start_time, "time": end_time})
         for node_id in map(int, node_ids.split()):
             if effect == "slow_disk":
                 events.append({"type": "slow_disk", "node": node_id, "start_time": start_time, "time": end_time})

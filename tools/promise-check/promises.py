@@ -113,9 +113,10 @@ def check_staleness_limit(history):
 
 def check_snapshot_order(history):
     """Snapshots never decrease on a connection with the same sources, and honor min_snapshot_timestamp."""
-    previous_snapshots = {}
+    previous_snapshots, has_background = {}, history.events["start"][0]["background_sources"] > 0
     for query in history.snapshot_answers:
-        key, snapshot = (query["connection"], history.get_sources(query)), get_snapshot(query)
+        reads_background = has_background and not query["settings"].get("snapshot_sources")
+        key, snapshot = (query["connection"], history.get_sources(query), reads_background), get_snapshot(query)
         lowest = max(previous_snapshots.get(key, 0), query["settings"].get("min_snapshot_timestamp") or 0)
         yield query, snapshot < lowest and f"snapshot={snapshot} is below lowest={lowest}"
         previous_snapshots[key] = snapshot
@@ -208,6 +209,11 @@ def get_allowed_sqlstates(history, event):
         for drop in history.events["source_dropped"]
     ):
         allowed.add("40001")
+    if "does not exist" not in event["message"] and any(
+        get_start_time(event) < outage["time"] and outage["start_time"] < event["time"]
+        for outage in history.events["store_outage"]
+    ):
+        allowed.add("58030")  # See "The object store is down" in docs/operations.md.
     if any(name.startswith("corrupt_") for name in phase_names) and is_corrupt_read(history, event):
         allowed.add("XX001")
     return allowed
