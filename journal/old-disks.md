@@ -107,3 +107,13 @@ anything. That looks like two empty disks, so the source waits for the operator.
 longer counts as an empty disk. And a node is ready only once it has synced an entry of each source, so "one lost disk at a
 time, after the previous recovery" holds from a source's start. Later changes altered every seed's schedule, so
 `FailoverTest.diskCanBeLostAsSoonAsANewSourceIsReady` constructs the case.
+
+At b3dd131, the same seeds had no safety violation, and seed 3067 did not converge. One follower restarted, the other lost
+its disk, and the placement dropped that node while it was down. Only a vote request made such a node open the group, but
+no election came, because the leader still heard the restarted follower. It could not confirm that follower without the
+third voter, nor the new member, which gets only committed entries. A leader's append now opens the group too.
+`MembershipTest.voterWithAnEmptyDiskAnswersItsLeaderAfterThePlacementHasMovedOn` constructs the case. It needs uncommitted
+entries before the move; otherwise the new member is confirmed and replaces the missing voter.
+
+With that fix, at 7d5f3eb, seeds 0 to 99,999 ran without a violation: 2.7 billion events, 80 million saved transactions,
+14.3 million checked snapshots, 990,000 leaderships and 690,000 restores from a checkpoint.
