@@ -38,6 +38,9 @@ final class ScenarioActivity {
     /** The lag limit is suspended for this long after a bulk transaction, plus 2 microseconds per change. */
     private static final long BULK_WINDOW_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
 
+    /** A bulk transaction is its source's first one after the scheduled time, so it commits slightly later. */
+    private static final long BULK_COMMIT_SLACK_MICROS = 100_000;
+
     private static final double MAX_BULK_DELAY_MILLIS_PER_MILLION_CHANGES = 1_000;
 
     private final Scenario scenario;
@@ -219,6 +222,7 @@ final class ScenarioActivity {
             disruptions.add(new TimeWindow(micros, micros + BULK_WINDOW_MICROS + 2L * mix.bulkChangeCount()));
             if (window.containsTime(micros)) {
                 probes.addAll(disruptions.getLast().selectObservations(observations, QueryRole.PROBE));
+                requireVisibility(probes, micros);
             }
         }
         double delayMillis = Distribution.ofLag(probes).getPercentile(100);
@@ -230,6 +234,16 @@ final class ScenarioActivity {
                 "a transaction of %d changes delayed visibility by %.0f ms",
                 mix.bulkChangeCount(),
                 delayMillis);
+    }
+
+    /** A run that ends before the transaction is visible has measured only a part of its delay. */
+    private void requireVisibility(List<Observation> probes, long bulkMicros) {
+        report.requireCondition(
+                probes.stream()
+                        .map(Observation::answer)
+                        .anyMatch(answer ->
+                                answer != null && answer.snapshotMicros() > bulkMicros + BULK_COMMIT_SLACK_MICROS),
+                "no probe saw a bulk transaction: it was too late, or --duration is too short");
     }
 
     /** Compares the last minute with the second, or with the first if the run has only two. */
