@@ -50,7 +50,7 @@ smaller heaps or higher rates.
 
 | | Finding | Resolution |
 | --- | --- | --- |
-| 1 | A corrupt row id section, or a corrupt key block in a file that no index run covers, makes every restore of its source fail. All its tables then fail with `55000`, and the documented repair, a reload of the table, is saved but never replayed. | The behavior remains. `docs/operations.md` now says to replace the source. |
+| 1 | A corrupt row id section, or a corrupt key block in a file that no index run covers, makes every restore of its source fail. All its tables then fail with `55000`, and the documented repair, a reload of the table, is saved but never replayed. | Since changed: only that table fails, and a copy repairs it. See finding 7. |
 | 2 | A simple-protocol query that raced with `ALTER COLUMN ... TYPE` failed with "cached plan must not change result type". | Fixed in 8db7670. In a loop of such races, 20 of 2,024 queries failed that way before, and none of 12,307 after. |
 | 3 | A query that raced with `DROP SOURCE` waited 10 s for a replica of that source, and failed with `55000`. | Fixed in 8db7670. It restarts, or after its first row fails at once with `40001`. `check_errors` now allows that documented error, only during the drop. |
 | 4 | With `--memory 512m`, the minimum then, nodes used up to 604 MiB. | The minimum is 1g. |
@@ -67,9 +67,56 @@ These are documented, but may surprise:
   transactions.
 - A gateway that resumes from SIGSTOP can choose the snapshot from before its pause, and then fail with `40001`.
 
+## Peak load and several machines
+
+A second model, which also wrote none of the product, extended the tool and repeated the check.
+
+Python sends about 40,000 changes a second, so the modelled sources run beside `livemirror generate`. The alternative
+was to rely on `verify` at high rates, but that shares its client and its checker's assumptions with the product. On
+several machines the recorder injects nothing. It records each recovery, and the checker reads the faults' times from a
+file. For a power loss of all nodes, they were stopped with SIGSTOP at one instant, and then lost their unsynced writes.
+Corruption now happens under load, includes key columns, and must be repaired.
+
+| Run | Commit | Cores; `--memory` | Changes/s | Answers compared | Healthy p99 lag | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 24e64fb | 32, shared; 1g | 28,000 | 6,552 | 42 ms | Passed, with both corruption faults |
+| 9 | 79a3742 | 32, shared; 1280m | 116,000 | 18,476 | 33 ms | Aborted: finding 8 |
+| 10 | 0e3305e | 32, shared; 1280m | 117,000 | 49,440 | 31 ms | Aborted: finding 7 |
+| 11 | 0e3305e | 3 x 8; 12g | 1,020,000 | 73,013 | 41 ms | Findings 9 and 10. The modelled tables were too small for an index run, so later runs have larger ones. |
+| 12 | 0e3305e | 3 x 8; 12g | 1,019,000 | 94,842 | 40 ms | One `58030` during the S3 outage, which is documented. The checker now has a rule for that fault. |
+| 13 (A) | 6539b02 | 3 x 8; 12g | 1,021,000 | 74,424 | 27 ms | Passed, with the faults of run 11. All 19 falsifications were detected. |
+| 14 (B) | 6539b02 | 3 x 8; 12g | 1,018,000 | 89,325 | 50.3 ms | The faults of run 12. Only the lag check failed; it was not repeated. |
+| 15 (C) | 7d5f3eb | 32; 16g | 3,508,000 while healthy | 60,487 | 22 ms | Aborted: finding 11 |
+| 16 (D) | 7d5f3eb | 8; 4g | 260,000 | 22,112 | 76 ms | Finding 12; lag; 3 statement timeouts |
+| 17 | 7d5f3eb | 8; 4g | 262,000 | 49,180 | 81 ms | Stopped for lack of time after 11 faults; lag; 3 statement timeouts |
+| 18 (E) | 7d5f3eb | 8; 1280m | 117,000 | 45,850 | 284 ms | The options of run 10. Aborted: finding 7 again; lag; statement timeouts |
+
+The letters are those of `docs/guarantees.md`. Runs 13, 14 and 16 to 18 used the archive of 0e3305e with the changed
+modules compiled again. The load average in runs 17 and 18 was about 50 on 8 cores. The statement timeouts are
+queries whose `min_snapshot_timestamp` waited 30 s for a stopped source, as documented; the checker has no rule for
+that. An aborted run always fails `check_exactly_once`, because it has no final state.
+
+| | Finding | Resolution |
+| --- | --- | --- |
+| 7 | A table with a corrupt file lost its rows 6 s after its first `XX001`, before a backup could be restored. The "30% of the log budget" counted the entries of all sources. | Partly fixed in 6539b02: at 4g, three of three repairs succeeded. At 1280m the rows were again dropped, within 23 s. The likely cause is the remaining limit of 90%, which counts the whole node's entry headers. Open. |
+| 8 | After a kill, the lag stayed between 13 and 35 s for 90 s. | Unexplained. The run had idle CPU and disk priority on a busy machine, although the Python sources never stalled for over 75 ms. The record was deleted too early. Runs 10 and 18 passed that step. |
+| 9 | With S3, a follower adopted a file that was announced just before a power loss, and that the next uploader deleted as garbage. Its lazy cache had only a part of it. Queries failed with `58030`, and once it led, so did every checkpoint. At least 3 of 52 sources were affected. No data was lost, and a restart ended it. | Fixed in 4b08914. Run 13 did not have it. |
+| 10 | A `REPEATABLE READ` transaction began 8 s after node 2's partition had healed, and failed with `40001` when node 3 was cut off. Node 2 had never taken its pin, probably because a replica that is catching up passes the timestamp between two attempts. | Documented as an assumption. `check_errors` still reports it. |
+| 11 | At 3.5 million changes a second, results were not fresh 180 s after all nodes had restarted and the modelled sources had resumed. The lag reached at least 42 s. By the applied count, about 14 s remained. | Open. The documents promise no recovery time. The 9 later faults did not run at that rate. |
+| 12 | During a repair, 5 of 159 `XX001` errors said "an object was corrupt at this snapshot; reload the table". They name no object, and no reload was needed. | Open |
+
+Run 15 also reported 9 decreasing snapshots. With two modelled sources, excluding the first and selecting the second
+looked like the same sources to the checker, although only one of them includes the background load. The 3 reports that
+were printed fit that: each query excluded the first source, and the earlier snapshot was 10 to 33 s ahead of the whole
+cluster's. The record was not kept, so the other 6 were not examined, and run 16 did not reproduce them with the old checker.
+
+On three machines, service resumed 10 to 49 s after the start of each single-node fault, including the fault's own 6 to
+32 s. After the power loss of all nodes it took 69 and 113 s, including the checker's export. A peer's cache repaired
+corrupt S3 objects at one per 10 s, while the other replica answered.
+
 ## Not covered
 
-Peak rates, several machines, partitions, power loss, clock skew and PostgreSQL sources.
+PostgreSQL sources, TLS, more than three machines, and corruption at 3.5 million changes a second.
 
 ## Review of replaced tests
 
@@ -78,3 +125,17 @@ Peak rates, several machines, partitions, power loss, clock skew and PostgreSQL 
 | cededfd | `stddev_pop` of eight `float8` values is compared within 4 ulps, and a new two-value case exactly. | Accepted. The last digit depends on the merge order, and a wrong formula is off by far more. |
 | 6250524 | `NULLIF` nested 60 times must plan, instead of exceeding the expression limit. | Accepted. A repeated operand would exceed that limit and fail the test. The other two refusals are unchanged. |
 | a3fedf0 | `ValueMirroringTest` commits its second transaction before it compares the table, because a restarted load waits for that transaction. | Not as strict. It no longer compares the table while the transaction is open, or proves that the update overlaps the copy. The final comparison remains. Since restored: the test repeats its reload until the source shows one copy transaction before and after the update, and compares the table while its own transaction is open. The commit's other three edits wait for, or tolerate, a change of leader, and are accepted. |
+
+The second model reviewed each test and each part of the benchmark that changed between 11f4286 and d36f9fa.
+
+| Change | Verdict |
+| --- | --- |
+| `ValueMirroringTest`, as above | Stricter than at 11f4286. It fails if no attempt proves the overlap. |
+| `FailoverTest` expects a paused leader's replacement in 350 to 500 ms instead of 600 to 1,000 | Stricter |
+| `CheckpointTest` no longer expects a corrupt index run to be refused | Accepted. A new test requires the rebuild, the exact rows and no anomaly. |
+| `JoinTest` no longer expects `53200`, and `FileLoadTest` no longer expects a semicolon to be refused | Accepted. Both are features now, and their results are compared. |
+| `SourceSenderTest` no longer retries a takeover; `AffinityPoolTest` became `BatchingPoolTest` | Accepted. The replacements test the new designs' equivalents. |
+| 16 clock offset samples instead of 8 | Accepted. Each is a lower bound, apart from drift. |
+| The benchmark's workload and pass criteria | Not easier. There are two new criteria. The generator is faster, and its delay counts as lag, so a part of any lag gain over 11f4286 is the generator's. |
+| `verify` extends the window of a kill or a rolling restart over the return of the leaderships | No invariant is affected, but `healthy_lag_p99_ms` now leaves out that time. |
+| `scan-comparison` warms its queries before it times them under load | Accepted, but its figures are not comparable with those of 11f4286. |
