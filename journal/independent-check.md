@@ -98,7 +98,7 @@ that. An aborted run always fails `check_exactly_once`, because it has no final 
 
 | | Finding | Resolution |
 | --- | --- | --- |
-| 7 | A table with a corrupt file lost its rows 6 s after its first `XX001`, before a backup could be restored. The "30% of the log budget" counted the entries of all sources. | Partly fixed in 6539b02: at 4g, three of three repairs succeeded. At 1280m the rows were again dropped, within 23 s. The likely cause is the remaining limit of 90%, which counts the whole node's entry headers. Open. |
+| 7 | A table with a corrupt file lost its rows 6 s after the damage was first logged, before a backup could be restored. The "30% of the log budget" counted the entries of all sources. | Partly fixed in 6539b02: at 4g, three of three repairs succeeded. At 1280m the rows were again dropped, within 23 s. The likely cause is the remaining limit of 90%, which counts the whole node's entry headers. Open. |
 | 8 | After a kill, the lag stayed between 13 and 35 s for 90 s. | Unexplained. The run had idle CPU and disk priority on a busy machine, although the Python sources never stalled for over 75 ms. The record was deleted too early. Runs 10 and 18 passed that step. |
 | 9 | With S3, a follower adopted a file that was announced just before a power loss, and that the next uploader deleted as garbage. Its lazy cache had only a part of it. Queries failed with `58030`, and once it led, so did every checkpoint. At least 3 of 52 sources were affected. No data was lost, and a restart ended it. | Fixed in 4b08914. Run 13 did not have it. |
 | 10 | A `REPEATABLE READ` transaction began 8 s after node 2's partition had healed, and failed with `40001` when node 3 was cut off. Node 2 had never taken its pin, probably because a replica that is catching up passes the timestamp between two attempts. | Documented as an assumption. `check_errors` still reports it. |
