@@ -11,6 +11,47 @@ The results are in `docs/benchmarks-scenarios.md` and `docs/benchmarks-cluster.m
 | The 3.2-billion-row run measured no lag | | Its start time assumed the preload rate of a 400-million-row run, 12.5 M rows/s. It reached 7.6 M. |
 | A transaction of 40 million changes delayed visibility by 35.0 s in three runs at b3dd131 | | With `--duration 50s`, the probes end 35 s after it, so that is a lower bound and the criterion of 40 s cannot fail. With 74 s, the delays were 41, 50 and over 59 s. Of the three short runs, with 0.1, 12 and 26% steal, the first failed on its rewrite backlog and the last on lag. None exceeded 0.87 GiB or had a wrong answer. |
 | One `bench` run failed to start, because port 31004 was in use | | That machine's ephemeral ports were 16384 to 32767, which overlaps the ports that `bench` chooses, 12000 to 31999. `--base-port` avoids it. |
+| Lag spikes of 60 to 225 ms on 6 nodes with 40% of their CPU idle | Rewrites | Uploads to S3 sent bursts of megabytes, which the tunnels dropped together with log packets. Limiting `tcp_wmem` to 256 KiB during a run cut a node's fast retransmissions from tens per 20 s to about one, and p99 per 10 s from 34-69 to 32-48 ms. The tunnels are TCP on the same kernel, so the setting reaches them too. |
+| All sources of one leader stalled for 50 to 70 ms every few seconds | The JVM's trim of the native heap, which takes 20 to 140 ms every 10 s | Without it, p99 at 2.5 M changes/s was 62 ms against 68, with the same spikes. They came with bursts of steal and slow round trips. A real-time thread on each CPU was never 20 ms late, and safepoints rarely took 10 ms. The cause is not isolated. |
+| A preload of 5.2 billion rows stopped at 10% | | SeaweedFS had created volumes on one server only, whose process died. Volumes are now created before a run. |
+| The second attempt overran its start time by 7 minutes | The nodes | The store's 2-core machines were saturated while the nodes were 60% idle. The benchmark still checked the final hashes, and the scans were timed under a resumed `generate`. |
+
+## Where the lag and the packets come from
+
+At 2 M changes/s on 6 nodes (2b14357), a source's lag was 13 ms at the median and 28 ms at p99 on the four faster machines,
+of which replay was 0 and 10 ms. On the two slower ones it was 17 and 37 ms. The snapshot waits for the slowest of all sources.
+
+| Sent by one of 12 nodes at 4 M changes/s (b915aac) | Packets/s | MB/s |
+| --- | --- | --- |
+| TCP acknowledgements on peer connections, which carry data one way | 4,600 | |
+| Watermark reports | About 4,000 | 6 |
+| Log replication | About 3,500 | 18 |
+| Acknowledgements to senders | 2,200 | |
+| Uploads to S3 | 1,700 | 16 |
+| Query fragments and results | About 600 | |
+
+The kinds of peer traffic are told apart by their connections' mean packet size, so that split is approximate. The tunnels took 1.8 cores.
+
+Before the fix of the successor's election, a run that grew from 6 to 9 nodes at 1.5 M changes/s had a p99 lag of 34 to 47 ms in
+seven of its eight minutes, and 188 ms in the other. The published run, on other machines, was already at 51 ms before any move.
+
+## Runs of version 0.1.0
+
+These had `memory = "8g"`, default TCP settings and one or two minutes of measurement. None met 50 ms.
+
+| Nodes | Changes/s | Commit | Lag p50 / p99 | Node CPU s per million changes |
+| --- | --- | --- | --- | --- |
+| 6 | 1 M | 22e13df | 46 / 231 ms | 14.2 |
+| 6 | 2 M | acc81f5; 7fef24c | 23 / 64 ms; 31 / 89 ms | 9.0; 8.8 |
+| 12 | 2 M | acc81f5 | 30 / 79 ms | 13.8 |
+| 12 | 4 M | 30b2a59; 7fef24c | 65 / 192 ms; 47 / 113 ms | 7.5; 8.5 |
+| 24 | 8 M | 368b52d; 7fef24c | 106 / 343 ms; 65 / 153 ms | 7.5; 7.8 |
+
+Growing and draining at 1.2 M changes/s had a p99 of 271 and 74 ms. 100 nodes answered 40 of 210 probes a second, and counted
+`hub_load` in 29 ms when idle. On 24 nodes, the stuck-parcel query over 1.61 billion parcels took 62 to 100 ms.
+
+At 200,000 changes a second on three nodes, with two clocks 64 and 95 ms ahead, 62% of dashboards were refused although p99
+lag was 31 ms. After synchronization, none were.
 
 ## Peers on the same change stream
 
