@@ -23,3 +23,9 @@ Truncating a large file in steps is unsafe, because another replica may still ha
 `disk_gib_by_minute` sums a directory, and a pin keeps deleted files only by their mappings. The overlapping scans showed
 14.2 and 14.7 GiB while the file system's free space fell by 18 GB. The scenarios now also report the deleted files in the
 nodes' memory maps.
+
+## Result
+
+With both changes, among many others, `overlapping-scans` passes at d36f9fa with a p99.9 lag of 55 ms, and a 40-minute
+`long-scan` at b3dd131 with 40 ms. Both ran on another machine than the failures. Whether pacing costs anything on a disk
+that is near its limit was not measured.

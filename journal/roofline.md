@@ -30,6 +30,10 @@ virtual disk sustains 650 to 750 MB/s after a burst such as the preload. That is
 machine of the same kind showed no request above 12 ms in 20 s at 700 MB/s, and we have no trace of a stall. All three
 nodes and the object store share that one disk.
 
+Two 10-minute runs, on machines without AVX-512, failed at lower rates than these short ones: 4 M/s (520 MB/s) with a p99 lag
+of 314 ms at 7d5f3eb, and 5 M/s (640 MB/s) with 2.2 s at b3dd131. Slow log writes took 9% and 22% of their time. Release
+0.1.0 was not run at those rates on those machines, so a regression in the pattern of writes is not excluded.
+
 ## Lag
 
 The generator sends each source's changes and a heartbeat every 4 ms, and the snapshot is as old as the slowest of 48
