@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.livemirror</groupId>
   <artifactId>livemirror</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Livemirror</name>
   <description>Columnar copies of sharded operational databases, within 50 ms of every commit</description>
@@ -26,6 +26,9 @@
     <module>execution</module>
     <module>sql</module>
     <module>cluster</module>
+    <module>system-tables</module>
+    <module>definition</module>
+    <module>session</module>
     <module>pgwire</module>
     <module>connector-postgres</module>
     <module>server</module>

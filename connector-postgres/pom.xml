@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.livemirror</groupId>
     <artifactId>livemirror</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>livemirror-connector-postgres</artifactId>
   <description>Logical replication from PostgreSQL sources</description>
@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-pgwire</artifactId>
+      <artifactId>livemirror-definition</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -5,30 +5,20 @@
   <parent>
     <groupId>io.livemirror</groupId>
     <artifactId>livemirror</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>livemirror-pgwire</artifactId>
-  <description>PostgreSQL wire protocol and sessions</description>
+  <description>The PostgreSQL wire protocol</description>
   <dependencies>
     <dependency>
       <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-cluster</artifactId>
+      <artifactId>livemirror-session</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.ongres.scram</groupId>
-      <artifactId>scram-common</artifactId>
-      <version>3.4</version>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
       <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-sql</artifactId>
-      <version>${project.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -25,6 +25,9 @@ class ModuleDependencyTest {
                         "execution",
                         "sql",
                         "cluster",
+                        "system-tables",
+                        "definition",
+                        "session",
                         "pgwire");
         for (int index = 0; index < modules.size(); index++) {
             String module = modules.get(index);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.pgwire.security.ScramExchange;
-import io.livemirror.pgwire.security.ScramVerifier;
+import io.livemirror.definition.security.ScramExchange;
+import io.livemirror.definition.security.ScramVerifier;
 import io.livemirror.pgwire.server.PgwireOptions;
 import java.io.IOException;
 import java.nio.file.Path;

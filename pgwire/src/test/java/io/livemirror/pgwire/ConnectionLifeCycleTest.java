@@ -3,8 +3,8 @@ package io.livemirror.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.pgwire.server.PgwireOptions;
-import io.livemirror.pgwire.session.QueryMetrics.Outcome;
-import io.livemirror.pgwire.session.TextResult;
+import io.livemirror.session.QueryMetrics.Outcome;
+import io.livemirror.session.TextResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.livemirror.pgwire;
 
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.source.SourceHost;
@@ -14,17 +15,16 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.log.raft.LogOptions;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.pgwire.ddl.PostgresSourceConnector;
 import io.livemirror.pgwire.server.PgwireOptions;
 import io.livemirror.pgwire.server.PgwireServer;
-import io.livemirror.pgwire.session.SqlEnvironment;
-import io.livemirror.pgwire.session.SqlService;
-import io.livemirror.pgwire.system.NodeResources;
 import io.livemirror.protocol.transport.PeerSettings;
 import io.livemirror.protocol.transport.TcpTransport;
+import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.engine.LocalStorageEngine;
+import io.livemirror.system.NodeResources;
+import io.livemirror.system.SqlEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -132,7 +132,7 @@ final class TestServer implements AutoCloseable {
     }
 
     /** Publishes one table, reports an error, and records its calls. */
-    private final class RecordingConnector implements PostgresSourceConnector {
+    private final class RecordingConnector implements SourceConnector {
         @Override
         public List<ConnectorStatus> listLocalStatuses() {
             return catalogService.getCatalog().sources().values().stream()

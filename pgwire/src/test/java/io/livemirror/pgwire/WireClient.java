@@ -3,7 +3,7 @@ package io.livemirror.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.pgwire.protocol.OutputBuffer;
+import io.livemirror.session.OutputBuffer;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

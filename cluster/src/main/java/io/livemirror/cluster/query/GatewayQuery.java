@@ -44,7 +44,7 @@ final class GatewayQuery {
 
     /** The gateway's components. */
     record Services(
-            QueryNode node, RemoteFragments remoteFragments, SnapshotChooser chooser, SnapshotRegistry snapshots) {}
+            QueryNode node, RemoteFragments remoteFragments, SnapshotChooser chooser, GatewaySnapshots snapshots) {}
 
     GatewayQuery(Services services, AdmissionQueue admission, QueryRequest request) {
         this.services = services;
@@ -85,7 +85,7 @@ final class GatewayQuery {
                 && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
             return executePlan(null);
         }
-        SnapshotRegistry.Transaction transaction = (SnapshotRegistry.Transaction) request.transactionSnapshot();
+        GatewaySnapshots.Transaction transaction = (GatewaySnapshots.Transaction) request.transactionSnapshot();
         QuerySnapshot kept = transaction == null ? null : transaction.retainSnapshot(request.snapshotOptions());
         if (kept != null) {
             try {
@@ -99,7 +99,7 @@ final class GatewayQuery {
         return executeAtNewSnapshot(transaction);
     }
 
-    private @Nullable PlanStatistics executeAtNewSnapshot(SnapshotRegistry.@Nullable Transaction transaction) {
+    private @Nullable PlanStatistics executeAtNewSnapshot(GatewaySnapshots.@Nullable Transaction transaction) {
         List<SourceDefinition> sources = SnapshotChooser.selectSources(request.catalog(), request.snapshotOptions());
         for (int attempt = 1; ; attempt++) {
             long timestampMicros;

@@ -59,7 +59,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer));
         services = new GatewayQuery.Services(
-                node, new RemoteFragments(node), new SnapshotChooser(node, Clock.SYSTEM), new SnapshotRegistry(node));
+                node, new RemoteFragments(node), new SnapshotChooser(node, Clock.SYSTEM), new GatewaySnapshots(node));
         worker = new FragmentWorker(node);
         freshAdmission = new AdmissionQueue(options.maxRunningQueries());
         defaultAdmission = new AdmissionQueue(options.maxRunningQueries());

@@ -4,10 +4,11 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
-import io.livemirror.connector.postgres.session.SourceContext;
+import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceChecker;
@@ -17,9 +18,8 @@ import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.definition.ddl.PostgresSourceOptions;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.pgwire.ddl.PostgresSourceConnector;
-import io.livemirror.pgwire.ddl.PostgresSourceOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.IoUtil;
 
 /** Keeps a {@link SourceFollower} for each source FROM POSTGRES whose log this node holds, and serves their DDL. */
-public final class PostgresConnector implements PostgresSourceConnector, AutoCloseable {
+public final class PostgresConnector implements SourceConnector, AutoCloseable {
     private final int nodeId;
     private final CatalogService catalogs;
     private final IngestService log;
@@ -155,8 +155,8 @@ public final class PostgresConnector implements PostgresSourceConnector, AutoClo
         return !source.finished() && source.placement().logNodeIds().contains(nodeId);
     }
 
-    private SourceContext createContext(SourceDefinition source, PostgresOrigin origin) {
-        return new SourceContext(
+    private ConnectorContext createContext(SourceDefinition source, PostgresOrigin origin) {
+        return new ConnectorContext(
                 source.id(),
                 source.name(),
                 new SourceServer(origin.connectionUrl()),

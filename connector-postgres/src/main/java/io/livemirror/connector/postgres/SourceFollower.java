@@ -1,8 +1,8 @@
 package io.livemirror.connector.postgres;
 
-import io.livemirror.connector.postgres.session.SourceContext;
+import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
+import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.SourceSession;
-import io.livemirror.pgwire.ddl.PostgresSourceConnector.ConnectorStatus;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,13 +14,13 @@ final class SourceFollower {
     private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
-    private final SourceContext context;
+    private final ConnectorContext context;
     private final String connectionUrl;
     private volatile SourceSession session;
     private volatile @Nullable String error;
     private boolean isStopped;
 
-    SourceFollower(SourceContext context, String connectionUrl) {
+    SourceFollower(ConnectorContext context, String connectionUrl) {
         this.context = context;
         this.connectionUrl = connectionUrl;
         session = new SourceSession(context);

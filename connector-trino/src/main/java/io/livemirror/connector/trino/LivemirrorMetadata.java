@@ -46,7 +46,7 @@ final class LivemirrorMetadata implements ConnectorMetadata {
     @Override
     public List<SchemaTableName> listTables(ConnectorSession session, Optional<String> schemaName) {
         return catalog.listRelations().stream()
-                .map(Relation::toTrinoName)
+                .map(RemoteRelation::toTrinoName)
                 .filter(name -> schemaName.map(name.getSchemaName()::equals).orElse(true))
                 .distinct()
                 .toList();
@@ -94,7 +94,7 @@ final class LivemirrorMetadata implements ConnectorMetadata {
 
     @Override
     public TableStatistics getTableStatistics(ConnectorSession session, ConnectorTableHandle table) {
-        Relation relation = ((TableScan) table).relation();
+        RemoteRelation relation = ((TableScan) table).relation();
         return relation.isView() || relation.estimatedRowCount() <= 0
                 ? TableStatistics.empty()
                 : TableStatistics.builder()

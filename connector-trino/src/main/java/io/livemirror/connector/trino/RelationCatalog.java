@@ -30,7 +30,7 @@ final class RelationCatalog {
         }
     }
 
-    List<Relation> listRelations() {
+    List<RemoteRelation> listRelations() {
         try (SqlConnection connection = client.openConnection(List.of())) {
             return queryRelations(connection);
         }
@@ -40,12 +40,12 @@ final class RelationCatalog {
     @Nullable
     TableScan findScan(SchemaTableName name) {
         try (SqlConnection connection = client.openConnection(List.of())) {
-            List<Relation> matches = queryRelations(connection).stream()
+            List<RemoteRelation> matches = queryRelations(connection).stream()
                     .filter(relation -> relation.toTrinoName().equals(name))
                     .toList();
             if (matches.size() > 1) {
-                throw createAmbiguous(
-                        "relations " + matches.stream().map(Relation::quoteName).toList());
+                throw createAmbiguous("relations "
+                        + matches.stream().map(RemoteRelation::quoteName).toList());
             }
             return matches.isEmpty()
                     ? null
@@ -57,16 +57,16 @@ final class RelationCatalog {
         }
     }
 
-    private static List<Relation> queryRelations(SqlConnection connection) {
+    private static List<RemoteRelation> queryRelations(SqlConnection connection) {
         return connection.queryRows(
                 "SELECT nspname, relname, c.oid, relkind = 'v', reltuples FROM pg_catalog.pg_class c"
                         + " JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v') AND "
                         + USER_SCHEMAS,
-                row -> new Relation(
+                row -> new RemoteRelation(
                         row.getString(1), row.getString(2), row.getLong(3), row.getBoolean(4), row.getDouble(5)));
     }
 
-    private static List<RelationColumn> queryColumns(SqlConnection connection, Relation relation) {
+    private static List<RelationColumn> queryColumns(SqlConnection connection, RemoteRelation relation) {
         List<RelationColumn> columns = connection.queryRows(
                 "SELECT attname, atttypid, atttypmod FROM pg_catalog.pg_attribute WHERE attnum > 0 AND attrelid = %s ORDER BY attnum"
                         .formatted(relation.oid()),

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * @param predicate only domains that {@link PredicateFormatter} can express
  */
 public record TableScan(
-        Relation relation, List<RelationColumn> columns, TupleDomain<ColumnHandle> predicate, OptionalLong limit)
+        RemoteRelation relation, List<RelationColumn> columns, TupleDomain<ColumnHandle> predicate, OptionalLong limit)
         implements ConnectorTableHandle {
     Domain findDomain(RelationColumn column) {
         return predicate

@@ -33,7 +33,7 @@ final class JoinExecution {
         }
     }
 
-    private static void joinInputs(Join node, NodeRun run, Scope scope, Supplier<BatchSink> sinks) {
+    private static void joinInputs(Join node, NodeRun run, ExecutionScope scope, Supplier<BatchSink> sinks) {
         try (HashJoin join = createJoin(node, run)) {
             join.buildTable(run.executor().createProducer(node.right(), scope), run.filters());
             join.probeTable(run.executor().createProducer(node.left(), scope), run.filters(), sinks);

@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 /** One run of a plan node: its bindings, its resources, and the runtime filters and sinks of its consumer. */
 record NodeRun(
         PlanExecutor executor,
-        Scope scope,
+        ExecutionScope scope,
         NodeContext context,
         List<ColumnFilter> filters,
         Supplier<BatchSink> sinks) {
@@ -35,7 +35,7 @@ record NodeRun(
     }
 
     /** Outputs the rows of {@code input} unchanged. */
-    void outputInput(PlanNode input, Scope inputScope) {
+    void outputInput(PlanNode input, ExecutionScope inputScope) {
         executor.createProducer(input, inputScope).produceRows(filters, sinks);
     }
 
@@ -43,7 +43,7 @@ record NodeRun(
         context.runPipeline(morsels, sinks);
     }
 
-    RowBuffer collectRows(PlanNode input, Scope inputScope) {
+    RowBuffer collectRows(PlanNode input, ExecutionScope inputScope) {
         return RowBuffer.collectRows(
                 executor.createProducer(input, inputScope), List.of(), PlanNodes.getOutputTypes(input), context);
     }

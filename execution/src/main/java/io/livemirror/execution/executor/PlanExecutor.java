@@ -81,19 +81,21 @@ public final class PlanExecutor {
 
     public static void executePlan(
             PlanNode plan, QueryRuntime runtime, GatewayServices gateway, Supplier<BatchSink> sinkFactory) {
-        Scope scope = new Scope(runtime.evaluationContext(), List.of(), Map.of(), Map.of(), new IdentityHashMap<>(0));
+        ExecutionScope scope = new ExecutionScope(
+                runtime.evaluationContext(), List.of(), Map.of(), Map.of(), new IdentityHashMap<>(0));
         new PlanExecutor(runtime, gateway).createProducer(plan, scope).produceRows(List.of(), sinkFactory);
     }
 
     public static void executeFragment(
             Fragment fragment, List<PinnedSource> sources, QueryRuntime runtime, Supplier<BatchSink> sinkFactory) {
-        Scope scope = new Scope(null, sources, Map.of(), fragment.broadcasts(), new IdentityHashMap<>(0));
+        ExecutionScope scope =
+                new ExecutionScope(null, sources, Map.of(), fragment.broadcasts(), new IdentityHashMap<>(0));
         new PlanExecutor(runtime, null)
                 .createProducer(fragment.plan(), scope)
                 .produceRows(fragment.filters(), sinkFactory);
     }
 
-    RowProducer createProducer(PlanNode node, Scope scope) {
+    RowProducer createProducer(PlanNode node, ExecutionScope scope) {
         return (filters, sinkFactory) -> {
             try (NodeContext context = createContext(node)) {
                 Supplier<BatchSink> sinks = runtime.counters() == null ? sinkFactory : countRows(sinkFactory, context);

@@ -158,7 +158,7 @@ final class SubqueryExecution extends StreamingSink {
     }
 
     /** Returns the first {@code rowLimit} rows of a subquery, and stops it there. */
-    private static Batch fetchRows(PlanNode subquery, Scope scope, long rowLimit, NodeRun run) {
+    private static Batch fetchRows(PlanNode subquery, ExecutionScope scope, long rowLimit, NodeRun run) {
         BatchBuilder rows = new BatchBuilder(PlanNodes.getOutputTypes(subquery));
         try (NodeContext context = run.executor().createContext(subquery)) {
             MemoryReservation reservation = context.createReservation();

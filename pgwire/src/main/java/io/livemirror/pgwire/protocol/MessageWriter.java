@@ -1,5 +1,6 @@
 package io.livemirror.pgwire.protocol;
 
+import io.livemirror.session.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.livemirror.pgwire.server;
 
 import io.livemirror.core.thread.TimeSlice;
-import io.livemirror.pgwire.session.SqlService;
+import io.livemirror.session.SqlService;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;

@@ -17,7 +17,7 @@ record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable 
 
     private record CachedType(long code, DataType type) {}
 
-    /** Reads what {@link RowBuffer#drainTo} wrote for one column. */
+    /** Reads what {@link ChangeRowBuffer#drainTo} wrote for one column. */
     static SentColumn read(BatchInput input, int rowCount) {
         int id = input.readBounded("columnId", Integer.MAX_VALUE);
         DataType type = resolveType(input.readBounded("typeOid", Integer.MAX_VALUE), (int) input.readSigned());

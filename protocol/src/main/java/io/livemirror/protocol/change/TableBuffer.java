@@ -15,8 +15,8 @@ final class TableBuffer {
     private final byte[] insertStateMasks;
 
     private final byte[] updateStateMasks;
-    private final RowBuffer rows;
-    private final RowBuffer keys;
+    private final ChangeRowBuffer rows;
+    private final ChangeRowBuffer keys;
     private final ChangeRow defaults;
     private final ChangeRow completedRow;
     private long[] operations = new long[16];
@@ -27,8 +27,8 @@ final class TableBuffer {
         this.schema = schema;
         keyColumnIndexes = schema.findKeyColumnIndexes();
         int columnCount = schema.columns().size();
-        rows = new RowBuffer(schema, IntStream.range(0, columnCount).toArray());
-        keys = new RowBuffer(schema, keyColumnIndexes);
+        rows = new ChangeRowBuffer(schema, IntStream.range(0, columnCount).toArray());
+        keys = new ChangeRowBuffer(schema, keyColumnIndexes);
         insertStateMasks = new byte[columnCount];
         updateStateMasks = new byte[columnCount];
         defaults = new ChangeRow(schema);

@@ -11,7 +11,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "livemirror",
         description = "Keeps columnar copies of sharded databases within milliseconds of every commit.",
-        version = "livemirror 0.1.0",
+        version = "livemirror 0.3.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,

@@ -6,7 +6,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.pgwire.protocol.OutputBuffer;
+import io.livemirror.session.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -6,7 +6,7 @@ import io.livemirror.core.encoding.KernelWarmup;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.execution.function.PostgresNames;
-import io.livemirror.pgwire.session.SqlService;
+import io.livemirror.session.SqlService;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -4,7 +4,7 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.pgwire.security.ScramVerifier;
+import io.livemirror.definition.security.ScramVerifier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the credentials of ingest and HTTP clients, which send their password inside TLS. */

@@ -9,7 +9,7 @@ import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.TypeName;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
-import io.livemirror.sql.relation.TableStatistics;
+import io.livemirror.sql.relation.RelationStatistics;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,8 @@ public final class ConstantBinder {
         }
 
         @Override
-        public TableStatistics getStatistics(int tableId) {
-            return new TableStatistics(0, Map.of());
+        public RelationStatistics getStatistics(int tableId) {
+            return new RelationStatistics(0, Map.of());
         }
 
         @Override

@@ -57,7 +57,7 @@ public final class Distributor {
         return gatherRows(placeNode(plan));
     }
 
-    private LogicalNode gatherRows(Placement placement) {
+    private LogicalNode gatherRows(RowDistribution placement) {
         if (!placement.isDistributed()) {
             return placement.plan();
         }
@@ -66,12 +66,12 @@ public final class Distributor {
                 new Gather(sourceNames == null ? null : List.copyOf(sourceNames), hasSingleSource), placement.plan());
     }
 
-    private Placement placeNode(LogicalNode node) {
+    private RowDistribution placeNode(LogicalNode node) {
         if (node.getOperator() instanceof Filter filter
                 && filter.conjuncts().stream().anyMatch(ExpressionProperties::requiresSession)) {
             Map<Boolean, List<Expression>> conjuncts = filter.conjuncts().stream()
                     .collect(Collectors.partitioningBy(ExpressionProperties::requiresSession));
-            return Placement.ofGateway(
+            return RowDistribution.ofGateway(
                     distributePlan(node.getInput().addFilter(conjuncts.getOrDefault(false, List.of())))
                             .addFilter(conjuncts.getOrDefault(true, List.of())));
         } else if (OperatorRewriter.getExpressions(node.getOperator()).stream()
@@ -79,18 +79,18 @@ public final class Distributor {
             return placeOnGateway(node);
         }
         return switch (node.getOperator()) {
-            case Scan scan -> new Placement(node, true, SourceKey.findKeys(scan), null);
+            case Scan scan -> new RowDistribution(node, true, SourceKey.findKeys(scan), null);
             case Filter filter ->
                 placeWithInput(node, placeNode(node.getInput())).restrictSources(filter.conjuncts());
             case Compute _, TableFunction _, GroupingSets _ -> placeWithInput(node, placeNode(node.getInput()));
             case Aggregate aggregate -> placeAggregate(aggregate, placeNode(node.getInput()));
             case Window window -> {
-                Placement input = placeNode(node.getInput());
+                RowDistribution input = placeNode(node.getInput());
                 yield placeWithInput(
                         node,
                         isGroupedBySource(input, window.partitionKeys())
                                 ? input
-                                : Placement.ofGateway(gatherRows(input)));
+                                : RowDistribution.ofGateway(gatherRows(input)));
             }
             case Limit limit -> placeLimit(limit, node.getInput());
             case DistinctOn distinct
@@ -110,32 +110,32 @@ public final class Distributor {
         };
     }
 
-    private Placement placeOnGateway(LogicalNode node) {
-        return Placement.ofGateway(node.mapInputs(this::distributePlan));
+    private RowDistribution placeOnGateway(LogicalNode node) {
+        return RowDistribution.ofGateway(node.mapInputs(this::distributePlan));
     }
 
-    private static Placement placeWithInput(LogicalNode node, Placement input) {
+    private static RowDistribution placeWithInput(LogicalNode node, RowDistribution input) {
         return input.withPlan(node.withInputs(input.plan()));
     }
 
-    private boolean isGroupedBySource(Placement input, List<Expression> groupKeys) {
+    private boolean isGroupedBySource(RowDistribution input, List<Expression> groupKeys) {
         return !input.isDistributed()
                 || hasSingleSource
                 || input.sourceKeys().stream().anyMatch(key -> key.isCoveredBy(groupKeys));
     }
 
-    private Placement placeAggregate(Aggregate aggregate, Placement input) {
+    private RowDistribution placeAggregate(Aggregate aggregate, RowDistribution input) {
         List<Expression> keys = Assignment.getValues(aggregate.keys());
         if (isGroupedBySource(input, keys)) {
             LogicalNode plan = LogicalNode.of(aggregate, input.plan());
-            return new Placement(
+            return new RowDistribution(
                     plan,
                     input.isDistributed(),
                     selectVisibleKeys(input.sourceKeys().stream(), plan),
                     hasSingleSource ? null : input.sourceNames());
         }
         boolean isTwoPhase = aggregate.calls().stream().allMatch(AggregateInvocation::isSplittable);
-        return Placement.ofGateway(
+        return RowDistribution.ofGateway(
                 LogicalNode.of(new Aggregate(aggregate.keys(), aggregate.calls(), isTwoPhase), gatherRows(input)));
     }
 
@@ -144,7 +144,7 @@ public final class Distributor {
                 .toList();
     }
 
-    private Placement placeLimit(Limit limit, LogicalNode input) {
+    private RowDistribution placeLimit(Limit limit, LogicalNode input) {
         Expression count = limit.limit();
         if (count != null
                 && limit.tieKeys().isEmpty()
@@ -152,39 +152,40 @@ public final class Distributor {
                 && sort.keys().stream().noneMatch(key -> ExpressionProperties.requiresSession(key.value()))
                 && OperatorRewriter.getExpressions(limit).stream().noneMatch(ExpressionProperties::isVolatile)) {
             TopN topN = new TopN(sort.keys(), count, limit.offset());
-            return Placement.ofGateway(LogicalNode.of(
+            return RowDistribution.ofGateway(LogicalNode.of(
                     limit,
                     placeReduction(input.getInput(), rows -> LogicalNode.of(topN, rows))
                             .plan()));
         }
         return limit.offset() == null && count != null && !ExpressionProperties.isVolatile(count)
                 ? placeReduction(input, rows -> LogicalNode.of(limit, rows))
-                : Placement.ofGateway(LogicalNode.of(limit, distributePlan(input)));
+                : RowDistribution.ofGateway(LogicalNode.of(limit, distributePlan(input)));
     }
 
     /** Applies an idempotent {@code reduction} beside the data, and again to the gathered rows. */
-    private Placement placeReduction(LogicalNode input, UnaryOperator<LogicalNode> reduction) {
-        Placement rows = placeNode(input);
-        return Placement.ofGateway(reduction.apply(
+    private RowDistribution placeReduction(LogicalNode input, UnaryOperator<LogicalNode> reduction) {
+        RowDistribution rows = placeNode(input);
+        return RowDistribution.ofGateway(reduction.apply(
                 rows.isDistributed() ? gatherRows(rows.withPlan(reduction.apply(rows.plan()))) : rows.plan()));
     }
 
-    private Placement placeSetOperation(SetOperation operation, List<Placement> inputs) {
+    private RowDistribution placeSetOperation(SetOperation operation, List<RowDistribution> inputs) {
         if ((operation.kind() == SetOperator.UNION || hasSingleSource)
-                && inputs.stream().allMatch(Placement::isDistributed)) {
-            return Placement.ofDistributed(
+                && inputs.stream().allMatch(RowDistribution::isDistributed)) {
+            return RowDistribution.ofDistributed(
                     new LogicalNode(
-                            operation, inputs.stream().map(Placement::plan).toList()),
+                            operation,
+                            inputs.stream().map(RowDistribution::plan).toList()),
                     List.of(),
                     inputs);
         }
-        return Placement.ofGateway(
+        return RowDistribution.ofGateway(
                 new LogicalNode(operation, inputs.stream().map(this::gatherRows).toList()));
     }
 
-    private Placement placeJoin(Join join, LogicalNode leftInput, LogicalNode rightInput) {
-        Placement left = placeNode(leftInput);
-        Placement right = placeNode(rightInput);
+    private RowDistribution placeJoin(Join join, LogicalNode leftInput, LogicalNode rightInput) {
+        RowDistribution left = placeNode(leftInput);
+        RowDistribution right = placeNode(rightInput);
         boolean isJoinedOnSource = left.sourceKeys().stream()
                 .anyMatch(leftKey -> right.sourceKeys().stream()
                         .anyMatch(rightKey -> leftKey.isJoinedTo(rightKey, join.conjuncts())));
@@ -204,7 +205,7 @@ public final class Distributor {
             Stream<SourceKey> keys = Stream.concat(
                     left.sourceKeys().stream().map(key -> padsLeft ? key.allowNulls() : key),
                     right.sourceKeys().stream().map(key -> padsRight ? key.allowNulls() : key));
-            return Placement.ofDistributed(plan, selectVisibleKeys(keys, plan), List.of(left, right));
+            return RowDistribution.ofDistributed(plan, selectVisibleKeys(keys, plan), List.of(left, right));
         }
         // Every fragment has all broadcast rows, so none can tell which of them have no match.
         boolean preservesRight = join.type() == JoinType.RIGHT
@@ -216,12 +217,12 @@ public final class Distributor {
                 && isBroadcastCheaper(leftInput, rightInput)) {
             return left.withPlan(LogicalNode.of(join, left.plan(), LogicalNode.of(new Broadcast(), gatherRows(right))));
         }
-        return Placement.ofGateway(LogicalNode.of(join, gatherRows(left), gatherRows(right)));
+        return RowDistribution.ofGateway(LogicalNode.of(join, gatherRows(left), gatherRows(right)));
     }
 
     /** A co-located join sees one source at a time, so comparing {@code _source} would only read and hash it. */
     private static List<Expression> removeSourceEqualities(
-            List<Expression> conjuncts, Placement left, Placement right) {
+            List<Expression> conjuncts, RowDistribution left, RowDistribution right) {
         return conjuncts.stream()
                 .filter(conjunct -> {
                     List<ColumnReference> pair = JoinConditions.getEqualColumns(conjunct);

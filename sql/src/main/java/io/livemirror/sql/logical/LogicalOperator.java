@@ -7,7 +7,7 @@ import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.relation.Relation;
-import io.livemirror.sql.relation.TableStatistics;
+import io.livemirror.sql.relation.RelationStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LogicalOperator {
     /** Reads a mirrored table. {@code columns} has one entry per column of the schema, and then {@code _source}. */
-    record Scan(Relation.MirroredTable table, TableStatistics statistics, List<ColumnReference> columns)
+    record Scan(Relation.MirroredTable table, RelationStatistics statistics, List<ColumnReference> columns)
             implements LogicalOperator {
         public ColumnReference getSourceColumn() {
             return columns.getLast();

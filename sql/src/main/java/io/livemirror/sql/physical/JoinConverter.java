@@ -39,8 +39,8 @@ final class JoinConverter {
         ColumnSet keptColumns = required.unite(ColumnSet.of(conditions));
         ColumnSet inputColumns =
                 keptColumns.unite(ColumnSet.of(equalities)).unite(ColumnSet.of(join.membershipTests()));
-        Projection left = projectInput(node.getInput(), inputColumns);
-        Projection right = projectInput(node.getSecondInput(), inputColumns);
+        ProjectionBuilder left = projectInput(node.getInput(), inputColumns);
+        ProjectionBuilder right = projectInput(node.getSecondInput(), inputColumns);
         List<JoinKey> keys = new ArrayList<>();
         for (Comparison equality : equalities) {
             keys.add(new JoinKey(
@@ -83,8 +83,8 @@ final class JoinConverter {
                 outputPositions.stream().map(columnIds::get).toList());
     }
 
-    private static Projection projectInput(LogicalNode input, ColumnSet columns) {
-        return new Projection(PhysicalPlanner.convertNode(input, columns), columns);
+    private static ProjectionBuilder projectInput(LogicalNode input, ColumnSet columns) {
+        return new ProjectionBuilder(PhysicalPlanner.convertNode(input, columns), columns);
     }
 
     private static Layout convertDependentJoin(LogicalNode node, Join join, ColumnSet required) {

@@ -51,7 +51,7 @@ public final class PhysicalPlanner {
 
     /** Returns a plan whose columns are exactly {@code values}. */
     public static PlanNode convertPlan(LogicalNode node, List<Expression> values) {
-        Projection projection = new Projection(convertNode(node, ColumnSet.of(values)), ColumnSet.EMPTY);
+        ProjectionBuilder projection = new ProjectionBuilder(convertNode(node, ColumnSet.of(values)), ColumnSet.EMPTY);
         values.forEach(value -> projection.addValue(value, Layout.TEMPORARY_COLUMN_ID));
         return projection.buildPlan();
     }
@@ -104,7 +104,7 @@ public final class PhysicalPlanner {
     }
 
     private static Layout convertUnaryNode(LogicalNode node, Layout input, ColumnSet required) {
-        Projection projection = new Projection(input, required);
+        ProjectionBuilder projection = new ProjectionBuilder(input, required);
         return switch (node.getOperator()) {
             case Filter filter ->
                 input.withPlan(new PlanNode.Filter(
@@ -160,7 +160,7 @@ public final class PhysicalPlanner {
     }
 
     private static <K> Layout addOperator(
-            Projection projection, List<K> keys, BiFunction<PlanNode, List<K>, PlanNode> operatorFactory) {
+            ProjectionBuilder projection, List<K> keys, BiFunction<PlanNode, List<K>, PlanNode> operatorFactory) {
         Layout projected = projection.buildLayout();
         return projected.withPlan(operatorFactory.apply(projected.plan(), keys));
     }
@@ -189,7 +189,7 @@ public final class PhysicalPlanner {
     private static Layout convertAggregate(LogicalNode node, Aggregate aggregate) {
         LogicalNode input = aggregate.isTwoPhase() ? node.getInput().getInput() : node.getInput();
         Layout inputLayout = convertNode(input, node.getUsedColumns());
-        Projection projection = new Projection(
+        ProjectionBuilder projection = new ProjectionBuilder(
                 inputLayout,
                 ColumnSet.of(OperatorRewriter.getExpressions(aggregate).stream()
                         .filter(ColumnReference.class::isInstance)
@@ -213,7 +213,7 @@ public final class PhysicalPlanner {
         return Layout.of(plan, OperatorRewriter.getDefinedColumns(aggregate));
     }
 
-    private static Layout convertWindow(Window window, Projection projection) {
+    private static Layout convertWindow(Window window, ProjectionBuilder projection) {
         List<Integer> partitionKeys = projection.findOrAddValues(window.partitionKeys());
         List<SortKey> orderKeys = projection.findOrAddKeys(window.orderKeys());
         List<WindowCall> calls = new ArrayList<>();

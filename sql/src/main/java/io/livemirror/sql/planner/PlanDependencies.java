@@ -2,7 +2,7 @@ package io.livemirror.sql.planner;
 
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
-import io.livemirror.sql.relation.TableStatistics;
+import io.livemirror.sql.relation.RelationStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +45,8 @@ final class PlanDependencies {
             }
 
             @Override
-            public TableStatistics getStatistics(int tableId) {
-                TableStatistics statistics = lookup.getStatistics(tableId);
+            public RelationStatistics getStatistics(int tableId) {
+                RelationStatistics statistics = lookup.getStatistics(tableId);
                 rowCounts.put(tableId, statistics.rowCount());
                 return statistics;
             }

@@ -14,7 +14,7 @@ public interface RelationLookup {
     }
 
     /** Returns recent statistics without blocking. */
-    TableStatistics getStatistics(int tableId);
+    RelationStatistics getStatistics(int tableId);
 
     /** Returns the number of sources in the catalog. With one source, every join and aggregate is co-located. */
     int getSourceCount();

@@ -9,7 +9,7 @@ import io.livemirror.sql.explain.PlanFormatter;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
-import io.livemirror.sql.relation.TableStatistics;
+import io.livemirror.sql.relation.RelationStatistics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,8 +83,8 @@ final class TestCatalog implements RelationLookup {
     }
 
     @Override
-    public TableStatistics getStatistics(int tableId) {
-        return new TableStatistics(rowCounts.get(tableId), Map.of());
+    public RelationStatistics getStatistics(int tableId) {
+        return new RelationStatistics(rowCounts.get(tableId), Map.of());
     }
 
     @Override

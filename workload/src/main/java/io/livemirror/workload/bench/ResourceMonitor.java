@@ -5,7 +5,7 @@ import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.QuerySession;
 import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.model.Timestamps;
-import io.livemirror.workload.query.Query;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -96,7 +96,7 @@ final class ResourceMonitor implements AutoCloseable {
         List<String> metrics =
                 endpoints.httpAddresses().stream().map(this::fetchMetrics).toList();
         double[] tableSums = IntStream.range(0, 4)
-                .mapToDouble(index -> tables.isEmpty() ? Double.NaN : Query.sumColumn(tables, index))
+                .mapToDouble(index -> tables.isEmpty() ? Double.NaN : WorkloadQuery.sumColumn(tables, index))
                 .toArray();
         double diskBytes = cluster == null ? Double.NaN : cluster.measureDiskBytes();
         List<ProcessHandle> processes = cluster == null ? List.of() : cluster.listProcesses();

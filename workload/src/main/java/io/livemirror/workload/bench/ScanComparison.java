@@ -10,9 +10,9 @@ import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.peer.DuckDbPeer;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
@@ -156,7 +156,7 @@ final class ScanComparison {
 
     /** Returns the median time of the query of {@code reference}, whose rows DuckDB must also return. */
     private double timeInDuckDb(Connection connection, Observation reference) throws SQLException {
-        Query query = reference.createQuery();
+        WorkloadQuery query = reference.createQuery();
         double[] millis = new double[REPETITION_COUNT];
         List<List<String>> rows = List.of();
         for (int index = 0; index < millis.length; index++) {

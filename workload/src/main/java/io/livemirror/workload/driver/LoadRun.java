@@ -9,8 +9,8 @@ import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.io.PrintStream;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -146,8 +146,8 @@ public final class LoadRun implements AutoCloseable {
         }
         long anomalyCount;
         try (Connection connection = endpoints.openConnection(0, DRAIN_TIMEOUT)) {
-            anomalyCount =
-                    Query.sumColumn(ResultReader.queryRows(connection, "SELECT anomaly_count FROM system.sources"), 0);
+            anomalyCount = WorkloadQuery.sumColumn(
+                    ResultReader.queryRows(connection, "SELECT anomaly_count FROM system.sources"), 0);
         }
         return new History(
                 History.FORMAT_VERSION,

@@ -2,8 +2,8 @@ package io.livemirror.workload.driver;
 
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -87,7 +87,7 @@ public final class QuerySession implements AutoCloseable {
     /** Runs a query whose answer {@code fetcher} produces. */
     public Observation executeQuery(
             QueryTemplate template, long parameter, long scheduledMicros, boolean isSampled, RowFetcher fetcher) {
-        Query query = template.createQuery(parameter);
+        WorkloadQuery query = template.createQuery(parameter);
         long sentMicros = Timestamps.getCurrentMicros();
         Observation.Answer answer = null;
         SQLException failure = null;

@@ -2,7 +2,7 @@ package io.livemirror.workload.driver;
 
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
-import io.livemirror.workload.query.Query;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -57,7 +57,7 @@ public final class ResultReader {
      * @param sentMicros stands for {@code now()} if there are no rows
      */
     public static Observation.Answer createAnswer(
-            Query query, List<List<String>> rows, long snapshotMicros, long sentMicros, boolean isSampled) {
+            WorkloadQuery query, List<List<String>> rows, long snapshotMicros, long sentMicros, boolean isSampled) {
         long nowMicros = sentMicros;
         if (query.selectsCurrentTime() && !rows.isEmpty()) {
             nowMicros = Timestamps.toMicros(Instant.parse(rows.getFirst().getLast()));
@@ -69,8 +69,8 @@ public final class ResultReader {
     private static String readValue(ResultSet result, int columnNumber, int type) throws SQLException {
         if (type == Types.TIMESTAMP || type == Types.TIMESTAMP_WITH_TIMEZONE) {
             OffsetDateTime time = result.getObject(columnNumber, OffsetDateTime.class);
-            return time == null ? Query.NULL_TEXT : time.toInstant().toString();
+            return time == null ? WorkloadQuery.NULL_TEXT : time.toInstant().toString();
         }
-        return Objects.requireNonNullElse(result.getString(columnNumber), Query.NULL_TEXT);
+        return Objects.requireNonNullElse(result.getString(columnNumber), WorkloadQuery.NULL_TEXT);
     }
 }

@@ -28,7 +28,7 @@ final class ChangePlanner {
             10, Table.LARGE_TABLES.stream().mapToDouble(Table::getRowShare).toArray());
 
     private final RandomStream random;
-    private final TableState[] tables;
+    private final GeneratedTable[] tables;
     private final WeightedChoice actionChoice;
     private final byte[] actions = new byte[BATCH_SIZE];
     private final int[] tableIndexes = new int[BATCH_SIZE];
@@ -36,7 +36,7 @@ final class ChangePlanner {
     private final long[] prefetchedStates = new long[BATCH_SIZE];
     private int position = BATCH_SIZE;
 
-    ChangePlanner(ChangeMix mix, RandomStream random, TableState[] tables) {
+    ChangePlanner(ChangeMix mix, RandomStream random, GeneratedTable[] tables) {
         this.random = random;
         this.tables = tables;
         double updateShare = 1 - mix.insertShare() - mix.deleteShare();
@@ -68,7 +68,7 @@ final class ChangePlanner {
         position--;
     }
 
-    TableState getTable() {
+    GeneratedTable getTable() {
         return tables[tableIndexes[position]];
     }
 

@@ -33,7 +33,7 @@ public final class SourceGenerator {
     private final Workload workload;
     private final int sourceIndex;
     private final RandomStream random;
-    private final TableState[] tables;
+    private final GeneratedTable[] tables;
     private final HubLoads hubLoads = new HubLoads();
     private final ChangePlanner planner;
     private final long[] row = new long[Table.MAX_COLUMN_COUNT];
@@ -59,8 +59,8 @@ public final class SourceGenerator {
         this.sourceIndex = sourceIndex;
         this.random = new RandomStream(workload.getSourceSeed(sourceIndex));
         this.tables = Table.LARGE_TABLES.stream()
-                .map(table -> new TableState(workload, sourceIndex, table))
-                .toArray(TableState[]::new);
+                .map(table -> new GeneratedTable(workload, sourceIndex, table))
+                .toArray(GeneratedTable[]::new);
         this.planner = new ChangePlanner(workload.mix(), random, tables);
         this.preloadTransactionCount = 1 + workload.rowCount() / workload.sourceCount() / PRELOAD_TRANSACTION_ROW_COUNT;
         this.meanIntervalMicros = MEAN_SIZE * Timestamps.MICROS_PER_SECOND / workload.getSourceRate(sourceIndex);
@@ -117,7 +117,7 @@ public final class SourceGenerator {
         return hubLoads;
     }
 
-    public TableState getTableState(Table table) {
+    public GeneratedTable getTableState(Table table) {
         return tables[table.ordinal()];
     }
 
@@ -127,7 +127,7 @@ public final class SourceGenerator {
             IntStream.rangeClosed(1, HubLoads.HUB_COUNT).forEach(hubId -> consumer.accept(hubLoads.getRow(hubId)));
             return;
         }
-        TableState state = getTableState(table);
+        GeneratedTable state = getTableState(table);
         long[] currentRow = new long[Table.MAX_COLUMN_COUNT];
         state.getPool().forEachState(rowState -> {
             state.getRowFunction().computeRow(rowState, currentRow);
@@ -137,7 +137,7 @@ public final class SourceGenerator {
 
     private void generatePreloadTransaction() {
         int[] parcelCountByHubId = new int[HubLoads.HUB_COUNT + 1];
-        for (TableState table : tables) {
+        for (GeneratedTable table : tables) {
             long rowCount = workload.getPreloadedRowCount(table.getTable()) * sequence / preloadTransactionCount;
             while (table.getInsertedRowCount() < rowCount) {
                 long state = table.getInsertedRowCount();
@@ -179,7 +179,7 @@ public final class SourceGenerator {
         long initialCount = changeCount;
         while (changeCount - initialCount < size) {
             ChangePlanner.Action action = planner.advancePlan();
-            TableState table = planner.getTable();
+            GeneratedTable table = planner.getTable();
             if (action == ChangePlanner.Action.UPDATE_HUB) {
                 applyPlannedHubUpdate();
             } else if (table.getTable() == Table.PARCEL
@@ -205,14 +205,14 @@ public final class SourceGenerator {
         }
     }
 
-    private void insertRow(TableState table) {
+    private void insertRow(GeneratedTable table) {
         long state = table.getRowFunction().createVersion(table.getInsertedRowCount(), commitMicros);
         table.insertRow(state);
         emitChange(ChangeType.INSERT, table, state);
         adjustParcelCount(table, state, 1);
     }
 
-    private void updateRow(TableState table, int slot) {
+    private void updateRow(GeneratedTable table, int slot) {
         long oldState = table.getPool().getState(slot);
         long newState = table.getRowFunction().createVersion(oldState, commitMicros);
         table.updateRow(slot, oldState, newState);
@@ -221,14 +221,14 @@ public final class SourceGenerator {
         adjustParcelCount(table, newState, 1);
     }
 
-    private void deleteRow(TableState table, int slot) {
+    private void deleteRow(GeneratedTable table, int slot) {
         long state = table.getPool().getState(slot);
         table.deleteRow(slot, state);
         emitChange(ChangeType.DELETE, table, state);
         adjustParcelCount(table, state, -1);
     }
 
-    private void adjustParcelCount(TableState table, long state, int delta) {
+    private void adjustParcelCount(GeneratedTable table, long state, int delta) {
         int hubId = findCountingHubId(table, state);
         if (hubId != 0) {
             requiredHubUpdateCount++;
@@ -236,7 +236,7 @@ public final class SourceGenerator {
         }
     }
 
-    private static int findCountingHubId(TableState table, long state) {
+    private static int findCountingHubId(GeneratedTable table, long state) {
         return table.getRowFunction() instanceof ParcelRows parcels ? parcels.computeCountingHubId(state) : 0;
     }
 
@@ -246,7 +246,7 @@ public final class SourceGenerator {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void emitChange(ChangeType type, TableState table, long state) {
+    private void emitChange(ChangeType type, GeneratedTable table, long state) {
         changeCount++;
         if (sink != ChangeSink.DISCARD) {
             table.getRowFunction().computeRow(state, row);

@@ -1,8 +1,8 @@
 package io.livemirror.workload.history;
 
 import io.livemirror.workload.model.Timestamps;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ public record Observation(
             long[] totals,
             @Nullable List<List<String>> rows) {}
 
-    public Query createQuery() {
+    public WorkloadQuery createQuery() {
         return template.createQuery(parameter);
     }
 

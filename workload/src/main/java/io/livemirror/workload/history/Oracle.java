@@ -2,8 +2,8 @@ package io.livemirror.workload.history;
 
 import io.livemirror.workload.generator.ChangeSink;
 import io.livemirror.workload.generator.SourceGenerator;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -27,9 +27,9 @@ final class Oracle {
     private record Expectation(
             Observation observation,
             Observation.Answer answer,
-            Query query,
+            WorkloadQuery query,
             AtomicLongArray totals,
-            Query.@Nullable Evaluation evaluation) {}
+            WorkloadQuery.@Nullable Evaluation evaluation) {}
 
     /** Something to do with each source when its generator reaches {@code timestampMicros}. */
     private record Stop(long timestampMicros, Consumer<SourceGenerator> action) {}
@@ -69,9 +69,9 @@ final class Oracle {
     }
 
     private void addExpectation(Observation observation, Observation.Answer answer) {
-        Query query = observation.createQuery();
+        WorkloadQuery query = observation.createQuery();
         AtomicLongArray totals = new AtomicLongArray(answer.totals().length);
-        Query.Evaluation evaluation = answer.rows() == null ? null : query.createEvaluation(answer.nowMicros());
+        WorkloadQuery.Evaluation evaluation = answer.rows() == null ? null : query.createEvaluation(answer.nowMicros());
         expectations.add(new Expectation(observation, answer, query, totals, evaluation));
         commonStops.add(new Stop(answer.snapshotMicros(), source -> {
             long[] terms = query.computeExpectedTotals(source);

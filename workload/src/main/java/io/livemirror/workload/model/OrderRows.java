@@ -4,7 +4,7 @@ import io.livemirror.core.type.DataType;
 import java.util.List;
 
 /** The rows of {@code orders}. */
-public final class OrderRows extends RowFunction {
+public final class OrderRows extends RowDefinition {
     public static final Vocabulary STATUSES = new Vocabulary(
             List.of("placed", "paid", "packed", "shipped", "completed", "cancelled", "refunded"),
             10,

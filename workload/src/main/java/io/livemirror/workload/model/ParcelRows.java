@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** The rows of {@code parcel}. */
-public final class ParcelRows extends RowFunction {
+public final class ParcelRows extends RowDefinition {
     /** The share of {@code at_hub} keeps the {@code hub_load} updates that parcels require below 10% of all changes. */
     public static final Vocabulary STATUSES = new Vocabulary(
             List.of("created", "in_transit", "at_hub", "out_for_delivery", "delivered", "held", "returned", "damaged"),

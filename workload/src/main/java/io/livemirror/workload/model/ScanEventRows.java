@@ -4,7 +4,7 @@ import io.livemirror.core.type.DataType;
 import java.util.List;
 
 /** The rows of {@code scan_event}: three scans of every fifth parcel. An update is a repeated scan. */
-public final class ScanEventRows extends RowFunction {
+public final class ScanEventRows extends RowDefinition {
     public static final Vocabulary EVENT_TYPES = new Vocabulary(
             List.of("pickup", "arrival", "sort", "departure", "delivery", "exception"), 14, 24, 22, 24, 13, 3);
     public static final int MAX_DWELL_SECONDS = 43_200;

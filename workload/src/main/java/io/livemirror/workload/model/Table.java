@@ -11,7 +11,7 @@ public enum Table {
     ORDERS(OrderRows.COLUMNS, 1, 0.2),
     HUB_LOAD(HubLoads.COLUMNS, 1, 0);
 
-    /** The tables whose rows a {@link RowFunction} defines, in ordinal order. */
+    /** The tables whose rows a {@link RowDefinition} defines, in ordinal order. */
     public static final List<Table> LARGE_TABLES = List.of(PARCEL, SCAN_EVENT, ORDERS);
 
     public static final int MAX_COLUMN_COUNT = 14;

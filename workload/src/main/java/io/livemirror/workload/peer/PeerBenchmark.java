@@ -13,9 +13,9 @@ import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.io.PrintStream;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -109,7 +109,7 @@ public final class PeerBenchmark {
                 Timestamps.sleepUntil(scheduledMicros);
                 long sentMicros = Timestamps.getCurrentMicros();
                 if (window.containsTime(sentMicros)) {
-                    long watermarkMicros = Query.sumColumn(ResultReader.readRows(statement.executeQuery()), 0);
+                    long watermarkMicros = WorkloadQuery.sumColumn(ResultReader.readRows(statement.executeQuery()), 0);
                     probes.add(new Observation(
                             QueryTemplate.PROBE,
                             0,
@@ -134,9 +134,9 @@ public final class PeerBenchmark {
         for (QueryTemplate template : QueryTemplate.values()) {
             if (template.getRole() != QueryRole.AUDIT
                     || (template == QueryTemplate.CHECKSUM && peer instanceof PostgresPeer)) {
-                Query query = template.createQuery(0);
+                WorkloadQuery query = template.createQuery(0);
                 List<List<String>> rows = ResultReader.queryRows(connection, query.formatSql());
-                Query.Evaluation evaluation = query.createEvaluation(
+                WorkloadQuery.Evaluation evaluation = query.createEvaluation(
                         ResultReader.createAnswer(query, rows, 0, Timestamps.getCurrentMicros(), true)
                                 .nowMicros());
                 sources.parallelStream().forEach(evaluation::addSource);

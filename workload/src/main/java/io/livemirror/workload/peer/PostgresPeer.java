@@ -4,7 +4,7 @@ import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.Table;
-import io.livemirror.workload.query.Query;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -129,7 +129,7 @@ public final class PostgresPeer implements Peer {
         arrays.add(formatArray(changes, change -> Integer.toString(change.sourceIndex())));
         for (Column column : columns) {
             call.add("?::" + column.type().kind().getSqlName() + "[]");
-            arrays.add(formatArray(changes, change -> Query.formatValue(column, change.row()[column.index()])));
+            arrays.add(formatArray(changes, change -> WorkloadQuery.formatValue(column, change.row()[column.index()])));
         }
         return call.toString();
     }
@@ -144,11 +144,11 @@ public final class PostgresPeer implements Peer {
         CopyIn copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyIn("COPY %s FROM STDIN (NULL '%s')".formatted(table.getName(), Query.NULL_TEXT));
+                .copyIn("COPY %s FROM STDIN (NULL '%s')".formatted(table.getName(), WorkloadQuery.NULL_TEXT));
         StringBuilder text = new StringBuilder();
         source.forEachRow(table, row -> {
             table.getColumns()
-                    .forEach(column -> text.append(Query.formatValue(column, row[column.index()]))
+                    .forEach(column -> text.append(WorkloadQuery.formatValue(column, row[column.index()]))
                             .append('\t'));
             if (text.append(sourceIndex).append('\n').length() >= COPY_BUFFER_LENGTH) {
                 drainText(text, copy);

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** A filtered and grouped aggregate of one table. Its invariant is the sum of the groups' row counts. */
-record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> measures) implements Query {
+record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> measures) implements WorkloadQuery {
     @Override
     public String formatSql() {
         String keyList = keys.stream().map(GroupKey::sql).collect(Collectors.joining(", "));
@@ -23,7 +23,7 @@ record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> me
 
     @Override
     public long[] computeTotals(List<List<String>> rows) {
-        return new long[] {Query.sumColumn(rows, keys.size())};
+        return new long[] {WorkloadQuery.sumColumn(rows, keys.size())};
     }
 
     @Override
@@ -43,7 +43,7 @@ record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> me
 
     @Override
     public Evaluation createEvaluation(long nowMicros) {
-        return new GroupTable(keys, measures)
+        return new ExpectedGroups(keys, measures)
                 .createEvaluation((source, groups) -> selection.forEachRow(source, nowMicros, groups::addRow));
     }
 }

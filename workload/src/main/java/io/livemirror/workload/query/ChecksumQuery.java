@@ -29,7 +29,7 @@ record ChecksumQuery(Table table) implements SummingQuery {
 
     @Override
     public long[] computeTotals(List<List<String>> rows) {
-        return new long[] {Query.sumColumn(rows, 0)};
+        return new long[] {WorkloadQuery.sumColumn(rows, 0)};
     }
 
     @Override

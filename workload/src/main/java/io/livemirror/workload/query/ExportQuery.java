@@ -26,7 +26,7 @@ public record ExportQuery(int residue) implements SummingQuery {
 
     @Override
     public long[] computeTotals(List<List<String>> rows) {
-        return new long[] {Query.sumColumn(rows, 0)};
+        return new long[] {WorkloadQuery.sumColumn(rows, 0)};
     }
 
     @Override

@@ -19,6 +19,6 @@ record GroupKey(String sql, Column column, long unit) {
     }
 
     String formatCode(long code) {
-        return Query.formatValue(column, code * unit);
+        return WorkloadQuery.formatValue(column, code * unit);
     }
 }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Each hub's counter beside its count of parcels. The two are equal unless a snapshot tears a transaction. */
-record HubReconciliationQuery(int firstHubId, int lastHubId) implements Query {
+record HubReconciliationQuery(int firstHubId, int lastHubId) implements WorkloadQuery {
     @Override
     public String formatSql() {
         String hubs = Filter.matchRange(HubLoads.HUB_ID, firstHubId, lastHubId).sql();
@@ -22,7 +22,7 @@ record HubReconciliationQuery(int firstHubId, int lastHubId) implements Query {
     @Override
     public long[] computeTotals(List<List<String>> rows) {
         return new long[] {
-            rows.stream().filter(row -> !row.get(1).equals(row.get(2))).count(), Query.sumColumn(rows, 1)
+            rows.stream().filter(row -> !row.get(1).equals(row.get(2))).count(), WorkloadQuery.sumColumn(rows, 1)
         };
     }
 

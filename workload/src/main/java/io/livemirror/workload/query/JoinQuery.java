@@ -8,7 +8,7 @@ import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Parcels by their order's channel and their service level. The selected parcels bound its row counts. */
-record JoinQuery(Selection orders, Selection parcels) implements Query {
+record JoinQuery(Selection orders, Selection parcels) implements WorkloadQuery {
     private static final List<GroupKey> KEYS =
             List.of(GroupKey.of(OrderRows.CHANNEL), GroupKey.of(ParcelRows.SERVICE_LEVEL));
 
@@ -22,7 +22,7 @@ record JoinQuery(Selection orders, Selection parcels) implements Query {
 
     @Override
     public long[] computeTotals(List<List<String>> rows) {
-        return new long[] {Query.sumColumn(rows, KEYS.size())};
+        return new long[] {WorkloadQuery.sumColumn(rows, KEYS.size())};
     }
 
     @Override
@@ -37,18 +37,20 @@ record JoinQuery(Selection orders, Selection parcels) implements Query {
 
     @Override
     public Evaluation createEvaluation(long nowMicros) {
-        return new GroupTable(KEYS, List.of(Measure.ofSum(ParcelRows.WEIGHT_KG))).createEvaluation((source, groups) -> {
-            Long2LongHashMap channelByOrderId = new Long2LongHashMap(Column.NULL);
-            orders.forEachRow(
-                    source,
-                    nowMicros,
-                    order -> channelByOrderId.put(order[OrderRows.ORDER_ID.index()], order[OrderRows.CHANNEL.index()]));
-            parcels.forEachRow(source, nowMicros, parcel -> {
-                long channel = channelByOrderId.get(parcel[ParcelRows.ORDER_ID.index()]);
-                if (channel != Column.NULL) {
-                    groups.addRow(channel, parcel);
-                }
-            });
-        });
+        return new ExpectedGroups(KEYS, List.of(Measure.ofSum(ParcelRows.WEIGHT_KG)))
+                .createEvaluation((source, groups) -> {
+                    Long2LongHashMap channelByOrderId = new Long2LongHashMap(Column.NULL);
+                    orders.forEachRow(
+                            source,
+                            nowMicros,
+                            order -> channelByOrderId.put(
+                                    order[OrderRows.ORDER_ID.index()], order[OrderRows.CHANNEL.index()]));
+                    parcels.forEachRow(source, nowMicros, parcel -> {
+                        long channel = channelByOrderId.get(parcel[ParcelRows.ORDER_ID.index()]);
+                        if (channel != Column.NULL) {
+                            groups.addRow(channel, parcel);
+                        }
+                    });
+                });
     }
 }

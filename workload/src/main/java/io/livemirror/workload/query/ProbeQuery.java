@@ -15,7 +15,7 @@ record ProbeQuery() implements SummingQuery {
     @Override
     public long[] computeTotals(List<List<String>> rows) {
         return IntStream.range(0, 4)
-                .mapToLong(index -> Query.sumColumn(rows, index))
+                .mapToLong(index -> WorkloadQuery.sumColumn(rows, index))
                 .toArray();
     }
 

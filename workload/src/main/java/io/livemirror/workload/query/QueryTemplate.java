@@ -58,7 +58,7 @@ public enum QueryTemplate {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    public Query createQuery(long parameter) {
+    public WorkloadQuery createQuery(long parameter) {
         int index = (int) parameter;
         long bits = Hashing.mixBits(parameter + Hashing.GOLDEN_GAMMA);
         return switch (this) {
@@ -150,7 +150,7 @@ public enum QueryTemplate {
     }
 
     /** Joins the orders of 2% of the customers with the parcels in one of the five most common statuses. */
-    private static Query createJoin(long bits) {
+    private static WorkloadQuery createJoin(long bits) {
         int customerCount = OrderRows.CUSTOMER_COUNT / 50;
         long firstCustomerId = 1 + Hashing.toUniform(bits, OrderRows.CUSTOMER_COUNT - customerCount);
         return new JoinQuery(

@@ -2,7 +2,7 @@ package io.livemirror.workload.query;
 
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
-import io.livemirror.workload.model.RowFunction;
+import io.livemirror.workload.model.RowDefinition;
 import io.livemirror.workload.model.Table;
 import java.util.Arrays;
 import java.util.List;
@@ -38,24 +38,24 @@ record Selection(Table table, List<Filter> filters) {
 
     /** Returns whether {@link #countCandidates} is the exact number of selected rows. */
     boolean isCountedExactly() {
-        return filters.stream().map(Filter::column).allMatch(RowFunction.getCategoryColumns(table)::contains);
+        return filters.stream().map(Filter::column).allMatch(RowDefinition.getCategoryColumns(table)::contains);
     }
 
     /** Returns the number of rows that pass the filters on category columns. */
     long countCandidates(SourceGenerator source) {
         long[] rowCounts = source.getTableState(table).getRowCountByCategory().clone();
         int digitWeight = 1;
-        for (Column column : RowFunction.getCategoryColumns(table)) {
+        for (Column column : RowDefinition.getCategoryColumns(table)) {
             for (Filter filter : filters) {
                 for (int category = 0;
                         filter.column().index() == column.index() && category < rowCounts.length;
                         category++) {
-                    if (!filter.acceptsValue(category / digitWeight % RowFunction.CATEGORY_RADIX)) {
+                    if (!filter.acceptsValue(category / digitWeight % RowDefinition.CATEGORY_RADIX)) {
                         rowCounts[category] = 0;
                     }
                 }
             }
-            digitWeight *= RowFunction.CATEGORY_RADIX;
+            digitWeight *= RowDefinition.CATEGORY_RADIX;
         }
         return Arrays.stream(rowCounts).sum();
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 
 /** A query whose answer is one row of integers, each the sum of one term per source. */
-interface SummingQuery extends Query {
+interface SummingQuery extends WorkloadQuery {
     /** Returns the terms of {@code source}. */
     long[] computeSums(SourceGenerator source);
 

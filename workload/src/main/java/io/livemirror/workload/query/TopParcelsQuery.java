@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 
 /** The selected parcels with the highest declared values. Its invariant is that no row is misordered or repeated. */
-record TopParcelsQuery(Selection parcels) implements Query {
+record TopParcelsQuery(Selection parcels) implements WorkloadQuery {
     private static final int LIMIT = 100;
     private static final List<Column> COLUMNS =
             List.of(ParcelRows.PARCEL_ID, ParcelRows.TRACKING_CODE, ParcelRows.DECLARED_VALUE);
@@ -71,7 +71,7 @@ record TopParcelsQuery(Selection parcels) implements Query {
                         .sorted(ROW_ORDER)
                         .limit(LIMIT)
                         .map(row -> COLUMNS.stream()
-                                .map(column -> Query.formatValue(column, row[column.index()]))
+                                .map(column -> WorkloadQuery.formatValue(column, row[column.index()]))
                                 .toList())
                         .toList();
             }

@@ -15,8 +15,8 @@ import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -259,7 +259,7 @@ final class FaultInjector {
 
     private long queryNumber(String sql) throws SQLException {
         try (Connection connection = run.getEndpoints().openConnection(0, RECOVERY_TIMEOUT)) {
-            return Query.sumColumn(ResultReader.queryRows(connection, sql), 0);
+            return WorkloadQuery.sumColumn(ResultReader.queryRows(connection, sql), 0);
         }
     }
 }

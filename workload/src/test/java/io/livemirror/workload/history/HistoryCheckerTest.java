@@ -11,8 +11,8 @@ import io.livemirror.workload.model.ParcelRows;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
-import io.livemirror.workload.query.Query;
 import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -169,7 +169,7 @@ class HistoryCheckerTest {
             }
         }
         for (Table table : Table.values()) {
-            Query.Evaluation checksum =
+            WorkloadQuery.Evaluation checksum =
                     QueryTemplate.CHECKSUM.createQuery(table.ordinal()).createEvaluation(END);
             checksum.addSource(generator);
             observations.add(createObservation(

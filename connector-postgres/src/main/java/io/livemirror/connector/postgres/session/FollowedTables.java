@@ -46,7 +46,7 @@ final class FollowedTables {
 
     final LogWriter log;
 
-    private final SourceContext context;
+    private final ConnectorContext context;
     private final ServerIdentity identity;
     private final Map<String, FollowedTable> tablesByName = new TreeMap<>();
     private final Map<Integer, FollowedTable> tablesByOid = new HashMap<>();
@@ -55,7 +55,8 @@ final class FollowedTables {
     private volatile @Nullable String error;
     private volatile int unloadedCount;
 
-    FollowedTables(SourceContext context, LogWriter log, ServerIdentity identity, @Nullable MappingState savedState) {
+    FollowedTables(
+            ConnectorContext context, LogWriter log, ServerIdentity identity, @Nullable MappingState savedState) {
         this.context = context;
         this.log = log;
         this.identity = identity;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class SchemaWatcher {
     private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final SourceContext context;
+    private final ConnectorContext context;
     private final FollowedTables tables;
     private final SessionScope scope;
     /** Reads are serialized on this connection's monitor and numbered, so that an older one never undoes a newer one. */
@@ -27,7 +27,7 @@ final class SchemaWatcher {
 
     private record Reading(long number, Publication publication) {}
 
-    SchemaWatcher(SourceContext context, FollowedTables tables, SessionScope scope, SourceConnection connection) {
+    SchemaWatcher(ConnectorContext context, FollowedTables tables, SessionScope scope, SourceConnection connection) {
         this.context = context;
         this.tables = tables;
         this.scope = scope;

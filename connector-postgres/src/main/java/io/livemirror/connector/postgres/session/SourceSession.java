@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
@@ -8,7 +9,6 @@ import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.pgwire.ddl.PostgresSourceConnector.ConnectorStatus;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.CancellationException;
@@ -26,7 +26,7 @@ public final class SourceSession {
     private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final SourceContext context;
+    private final ConnectorContext context;
     private final SessionScope scope = new SessionScope();
     private volatile boolean isLeading;
     private volatile boolean hasProgressed;
@@ -34,7 +34,7 @@ public final class SourceSession {
     private volatile @Nullable TableLoad load;
     private volatile @Nullable Long retainedWalBytes;
 
-    public SourceSession(SourceContext context) {
+    public SourceSession(ConnectorContext context) {
         this.context = context;
     }
 
@@ -83,7 +83,7 @@ public final class SourceSession {
                 sessionError != null || current == null ? sessionError : current.getError());
     }
 
-    static String describeFailure(SourceContext context, Throwable failure) {
+    static String describeFailure(ConnectorContext context, Throwable failure) {
         return switch (failure) {
             case SQLException exception ->
                 context.server().convertFailure(exception).getMessage();

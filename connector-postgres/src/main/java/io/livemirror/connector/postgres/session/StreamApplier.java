@@ -53,7 +53,7 @@ final class StreamApplier {
     private int xid;
     private long pendingHeartbeatMicros = NO_HEARTBEAT;
 
-    StreamApplier(SourceContext context, FollowedTables tables, SchemaWatcher watcher, SessionScope scope) {
+    StreamApplier(ConnectorContext context, FollowedTables tables, SchemaWatcher watcher, SessionScope scope) {
         this.heartbeatPrefix = context.slot().name();
         this.tables = tables;
         this.watcher = watcher;

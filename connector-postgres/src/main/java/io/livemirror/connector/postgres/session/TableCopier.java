@@ -31,7 +31,7 @@ final class TableCopier {
         void runTransaction(FollowedTables.LockedAction action) throws IOException, SQLException;
     }
 
-    private final SourceContext context;
+    private final ConnectorContext context;
     private final PublishedTable table;
     private final RowConverter converter;
     private final SessionScope scope;
@@ -44,7 +44,7 @@ final class TableCopier {
     private volatile long startNanos;
 
     TableCopier(
-            SourceContext context,
+            ConnectorContext context,
             PublishedTable table,
             RowConverter converter,
             SessionScope scope,

@@ -33,7 +33,7 @@ final class TableLoad {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int DRAIN_CHANGE_COUNT = 2000;
 
-    private final SourceContext context;
+    private final ConnectorContext context;
     private final FollowedTables tables;
     private final SessionScope sessionScope;
     private final FollowedTable table;
@@ -47,7 +47,7 @@ final class TableLoad {
     private boolean isComplete;
 
     /** The caller holds the lock, and makes this the table's load. */
-    TableLoad(SourceContext context, FollowedTables tables, SessionScope sessionScope, FollowedTable table)
+    TableLoad(ConnectorContext context, FollowedTables tables, SessionScope sessionScope, FollowedTable table)
             throws IOException {
         this.context = context;
         this.tables = tables;

@@ -1,0 +1,34 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.PostgresOrigin;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.IngestService;
+import io.livemirror.connector.postgres.schema.MappingStore;
+import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.definition.ddl.PostgresSourceOptions;
+import java.nio.file.Path;
+
+/** One source with one connection URL, and the services of the node that follows it. */
+public record ConnectorContext(
+        int sourceId,
+        String sourceName,
+        SourceServer server,
+        String publicationName,
+        PostgresSourceOptions options,
+        ReplicationSlot slot,
+        CatalogService catalogs,
+        IngestService log,
+        MappingStore store,
+        Path spoolDirectory) {
+    int getReloadCount(int tableId) {
+        SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
+        PostgresOrigin origin = source == null ? null : source.postgres();
+        return origin == null ? 0 : origin.reloadCounts().getOrDefault(tableId, 0);
+    }
+
+    String formatThreadName(String role) {
+        return "postgres-" + role + "-" + sourceName;
+    }
+}

@@ -1,0 +1,116 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.relation.Relation;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the objects that DDL statements name, and reports missing and duplicate ones as PostgreSQL does. */
+final class CatalogObjects {
+    private CatalogObjects() {}
+
+    static SourceDefinition getSource(Catalog catalog, String name) {
+        SourceDefinition source = catalog.findSource(name);
+        if (source == null) {
+            throw createMissing(SqlState.UNDEFINED_OBJECT, "source", name);
+        }
+        return source;
+    }
+
+    static RoleDefinition getRole(Catalog catalog, String name) {
+        RoleDefinition role = catalog.findRole(name);
+        if (role == null) {
+            throw createMissing(SqlState.UNDEFINED_OBJECT, "role", name);
+        }
+        return role;
+    }
+
+    static TableDefinition getTable(Catalog catalog, SearchPath searchPath, QualifiedName name) {
+        TableDefinition table = findTable(catalog, searchPath, name);
+        if (table == null) {
+            throw createMissing(SqlState.UNDEFINED_TABLE, "relation", name);
+        }
+        return table;
+    }
+
+    /** Returns null if there is no such relation, and fails if the relation is not a mirrored table. */
+    static @Nullable TableDefinition findTable(Catalog catalog, SearchPath searchPath, QualifiedName name) {
+        return switch (searchPath.findRelation(catalog, name.schemaName(), name.name())) {
+            case null -> null;
+            case Relation.MirroredTable table ->
+                Objects.requireNonNull(catalog.tables().get(table.schema().id()));
+            default -> throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+        };
+    }
+
+    static int getColumnIndex(TableSchema table, String columnName) {
+        int columnIndex = table.findColumnIndex(columnName);
+        if (columnIndex < 0) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, table.name()));
+        }
+        return columnIndex;
+    }
+
+    static boolean hasRelation(Catalog catalog, String schemaName, String name) {
+        return catalog.findTable(schemaName, name) != null || catalog.findView(schemaName, name) != null;
+    }
+
+    /** Returns the schema in which a new relation named {@code name} is created. */
+    static String resolveCreationSchema(Catalog catalog, SearchPath searchPath, QualifiedName name) {
+        String schemaName = name.schemaName();
+        if (schemaName == null) {
+            schemaName = searchPath.listExistingSchemas(catalog).stream()
+                    .findFirst()
+                    .orElseThrow(() -> new LivemirrorException(
+                            SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+        }
+        requireUserSchemaName(schemaName);
+        requireSchema(catalog, schemaName);
+        return schemaName;
+    }
+
+    static void requireSchema(Catalog catalog, String schemaName) {
+        if (!catalog.schemaNames().contains(schemaName)) {
+            throw createMissing(SqlState.INVALID_SCHEMA_NAME, "schema", schemaName);
+        }
+    }
+
+    static void requireUserSchemaName(String schemaName) {
+        if (schemaName.startsWith("pg_") || SearchPath.BUILT_IN_SCHEMA_NAMES.contains(schemaName)) {
+            throw new LivemirrorException(
+                    SqlState.RESERVED_NAME, "schema name \"" + schemaName + "\" is reserved for the system");
+        }
+    }
+
+    /** Fails, or only sends a notice if the statement has IF NOT EXISTS. */
+    static void reportDuplicate(SqlState state, String kind, String name, boolean isSkipped, Consumer<String> notices) {
+        report(new LivemirrorException(state, kind + " \"" + name + "\" already exists"), isSkipped, notices);
+    }
+
+    /** Fails, or only sends a notice if the statement has IF EXISTS. */
+    static void reportMissing(SqlState state, String kind, Object name, boolean isSkipped, Consumer<String> notices) {
+        report(createMissing(state, kind, name), isSkipped, notices);
+    }
+
+    static LivemirrorException createMissing(SqlState state, String kind, Object name) {
+        return new LivemirrorException(state, kind + " \"" + name + "\" does not exist");
+    }
+
+    private static void report(LivemirrorException error, boolean isSkipped, Consumer<String> notices) {
+        if (!isSkipped) {
+            throw error;
+        }
+        notices.accept(error.getMessage() + ", skipping");
+    }
+}

@@ -1,0 +1,104 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.sql.ast.DefinitionStatement;
+import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
+import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
+import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
+import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
+import io.livemirror.sql.ast.DefinitionStatement.CreateRole;
+import io.livemirror.sql.ast.DefinitionStatement.CreateSchema;
+import io.livemirror.sql.ast.DefinitionStatement.CreateSource;
+import io.livemirror.sql.ast.DefinitionStatement.CreateTable;
+import io.livemirror.sql.ast.DefinitionStatement.CreateView;
+import io.livemirror.sql.ast.DefinitionStatement.Drop;
+import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
+import io.livemirror.sql.ast.DefinitionStatement.Grant;
+import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the right to run a DDL statement, and translates it to a {@link CatalogChange}. */
+public final class DefinitionCompiler {
+    private final SourceStatements sources;
+
+    public DefinitionCompiler(SourceStatements sources) {
+        this.sources = sources;
+    }
+
+    public CatalogChange compileStatement(
+            DefinitionStatement statement,
+            Catalog catalog,
+            RoleDefinition role,
+            SearchPath searchPath,
+            EvaluationContext context) {
+        requirePermission(statement, role);
+        CatalogChange change = translateStatement(statement, catalog, role, searchPath, context);
+        CatalogChange.Edit edit = (editor, notices) -> {
+            // The role can lose its rights, or be dropped, between the statement and the commit.
+            requirePermission(statement, editor.getCatalog().roles().get(role.id()));
+            change.edit().apply(editor, notices);
+        };
+        return new CatalogChange(change.commandTag(), edit);
+    }
+
+    private static void requirePermission(DefinitionStatement statement, @Nullable RoleDefinition role) {
+        if (role == null || !(role.administrator() || changesOwnPasswordOrSettings(statement, role.name()))) {
+            throw new LivemirrorException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser can change definitions");
+        }
+    }
+
+    private CatalogChange translateStatement(
+            DefinitionStatement statement,
+            Catalog catalog,
+            RoleDefinition role,
+            SearchPath searchPath,
+            EvaluationContext context) {
+        TableStatements tables = new TableStatements(searchPath, context);
+        return switch (statement) {
+            case CreateTable create -> tables.compileCreate(create);
+            case AlterTable alter -> tables.compileAlter(alter);
+            case CreateView create -> ViewStatements.compileCreate(create, searchPath);
+            case CreateSchema create -> compileCreateSchema(create);
+            case Drop drop -> DropStatements.compileDrop(drop, searchPath, role.name());
+            case CreateSource create -> sources.compileCreate(create, catalog);
+            case ActivateSource activate -> SourceStatements.compileActivate(activate);
+            case FinishSource finish -> SourceStatements.compileFinish(finish);
+            case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
+            case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);
+            case CreateRole create -> RoleStatements.compileCreate(create);
+            case AlterRole alter -> RoleStatements.compileAlter(alter);
+            case AlterRoleSetting alter -> RoleStatements.compileSetting(alter, context.getTimeZone());
+            case Grant grant -> new GrantStatement(grant, searchPath).compile();
+        };
+    }
+
+    private static boolean changesOwnPasswordOrSettings(DefinitionStatement statement, String roleName) {
+        return switch (statement) {
+            case AlterRoleSetting alter -> alter.name().equals(roleName);
+            case AlterRole alter ->
+                alter.name().equals(roleName)
+                        && alter.options().login() == null
+                        && alter.options().superuser() == null;
+            default -> false;
+        };
+    }
+
+    private static CatalogChange compileCreateSchema(CreateSchema create) {
+        return new CatalogChange("CREATE SCHEMA", (editor, notices) -> {
+            CatalogObjects.requireUserSchemaName(create.name());
+            if (editor.getCatalog().schemaNames().contains(create.name())) {
+                CatalogObjects.reportDuplicate(
+                        SqlState.DUPLICATE_SCHEMA, "schema", create.name(), create.ifNotExists(), notices);
+            } else {
+                editor.addSchema(create.name());
+            }
+        });
+    }
+}

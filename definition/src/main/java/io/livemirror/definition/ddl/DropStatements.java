@@ -1,0 +1,145 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.sql.ast.DefinitionStatement.Drop;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.relation.Relation;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** DROP of every kind of object, with its dependent views and its grants. */
+final class DropStatements {
+    private DropStatements() {}
+
+    static CatalogChange compileDrop(Drop drop, SearchPath searchPath, String currentRoleName) {
+        return new CatalogChange("DROP " + drop.kind(), (editor, notices) -> {
+            Catalog catalog = editor.getCatalog();
+            Set<Integer> objectIds = new LinkedHashSet<>();
+            for (QualifiedName name : drop.names()) {
+                boolean exists = switch (drop.kind()) {
+                    case TABLE -> collectTable(catalog, searchPath, name, objectIds);
+                    case VIEW -> collectView(catalog, searchPath, name, objectIds);
+                    case SOURCE -> collectSource(catalog, name.name(), objectIds);
+                    case ROLE -> collectRole(catalog, name.name(), currentRoleName, objectIds);
+                    case SCHEMA -> removeSchema(editor, name.name(), drop.cascade(), objectIds);
+                };
+                if (!exists) {
+                    String kind = drop.kind().name().toLowerCase(Locale.ROOT);
+                    CatalogObjects.reportMissing(getMissingState(drop), kind, name, drop.ifExists(), notices);
+                }
+            }
+            collectDependentViews(catalog, drop.cascade(), objectIds, notices);
+            objectIds.forEach(editor::removeObject);
+            for (RoleDefinition role : editor.getCatalog().roles().values()) {
+                List<Grant> grants = role.grants().stream()
+                        .filter(grant -> !objectIds.contains(grant.objectId()))
+                        .toList();
+                editor.putRole(RoleStatements.replaceGrants(role, grants));
+            }
+            RoleStatements.requireAdministrator(editor.getCatalog());
+        });
+    }
+
+    private static SqlState getMissingState(Drop drop) {
+        return switch (drop.kind()) {
+            case TABLE, VIEW -> SqlState.UNDEFINED_TABLE;
+            case SOURCE, ROLE -> SqlState.UNDEFINED_OBJECT;
+            case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
+        };
+    }
+
+    private static boolean collectTable(
+            Catalog catalog, SearchPath searchPath, QualifiedName name, Set<Integer> objectIds) {
+        TableDefinition table = CatalogObjects.findTable(catalog, searchPath, name);
+        if (table != null) {
+            objectIds.add(table.schema().id());
+        }
+        return table != null;
+    }
+
+    private static boolean collectView(
+            Catalog catalog, SearchPath searchPath, QualifiedName name, Set<Integer> objectIds) {
+        Relation relation = searchPath.findRelation(catalog, name.schemaName(), name.name());
+        if (relation instanceof Relation.View) {
+            objectIds.add(SearchPath.getRelationId(catalog, relation));
+        } else if (relation != null) {
+            throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view");
+        }
+        return relation != null;
+    }
+
+    private static boolean collectSource(Catalog catalog, String name, Set<Integer> objectIds) {
+        SourceDefinition source = catalog.findSource(name);
+        if (source != null) {
+            objectIds.add(source.id());
+        }
+        return source != null;
+    }
+
+    private static boolean collectRole(Catalog catalog, String name, String currentRoleName, Set<Integer> objectIds) {
+        if (name.equals(currentRoleName)) {
+            throw new LivemirrorException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+        }
+        RoleDefinition role = catalog.findRole(name);
+        if (role != null) {
+            objectIds.add(role.id());
+        }
+        return role != null;
+    }
+
+    private static boolean removeSchema(CatalogEditor editor, String name, boolean cascade, Set<Integer> objectIds) {
+        CatalogObjects.requireUserSchemaName(name);
+        Catalog catalog = editor.getCatalog();
+        List<Integer> relationIds = listRelationIds(catalog, name);
+        if (!relationIds.isEmpty() && !cascade) {
+            throw new LivemirrorException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop schema %s because it contains %d relations; use CASCADE"
+                            .formatted(name, relationIds.size()));
+        }
+        objectIds.addAll(relationIds);
+        editor.removeSchema(name);
+        return catalog.schemaNames().contains(name);
+    }
+
+    /** Returns the ids of the tables and views in a schema. */
+    static List<Integer> listRelationIds(Catalog catalog, String schemaName) {
+        Stream<Integer> tableIds = catalog.tables().values().stream()
+                .filter(table -> table.schema().schemaName().equals(schemaName))
+                .map(table -> table.schema().id());
+        Stream<Integer> viewIds = catalog.views().values().stream()
+                .filter(view -> view.schemaName().equals(schemaName))
+                .map(ViewDefinition::id);
+        return Stream.concat(tableIds, viewIds).toList();
+    }
+
+    private static void collectDependentViews(
+            Catalog catalog, boolean cascade, Set<Integer> objectIds, Consumer<String> notices) {
+        for (int objectId : List.copyOf(objectIds)) {
+            for (ViewDefinition view : ViewStatements.listDependentViews(catalog, objectId)) {
+                if (!objectIds.add(view.id())) {
+                    continue;
+                }
+                if (!cascade) {
+                    throw new LivemirrorException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop the relation because view " + view.name() + " depends on it; use CASCADE");
+                }
+                notices.accept("drop cascades to view " + view.name());
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.PostgresOrigin;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
+import io.livemirror.sql.ast.DefinitionStatement.CreateSource;
+import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
+import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The life cycle of sources: CREATE SOURCE, ALTER SOURCE, and the work that follows FINISH and DROP. */
+public final class SourceStatements {
+    private static final long FINISH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final SourceConnector connector;
+    private final ClusterWatermarks watermarks;
+
+    public SourceStatements(SourceConnector connector, ClusterWatermarks watermarks) {
+        this.connector = connector;
+        this.watermarks = watermarks;
+    }
+
+    /** Completes the sources that a committed transaction finished or dropped. A failure is only a warning. */
+    public void completeSourceChanges(Catalog before, Catalog after, Consumer<String> warnings) {
+        long deadlineNanos = System.nanoTime() + FINISH_TIMEOUT_NANOS;
+        for (SourceDefinition previous : before.sources().values()) {
+            SourceDefinition current = after.sources().get(previous.id());
+            boolean isFinishedNow = current != null && current.finished() && !previous.finished();
+            if (isFinishedNow && !waitForFinish(previous.id(), deadlineNanos)) {
+                warnings.accept("source \"" + previous.name() + "\" is finished once its log is available");
+            }
+            PostgresOrigin origin = previous.postgres();
+            if (origin != null && (current == null || isFinishedNow)) {
+                try {
+                    connector.releaseSource(previous.id(), previous.name(), origin.connectionUrl());
+                } catch (LivemirrorException exception) {
+                    warnings.accept(exception.getMessage());
+                }
+            }
+        }
+    }
+
+    CatalogChange compileCreate(CreateSource create, Catalog catalog) {
+        String name = create.name();
+        if (name.contains(",") || !name.strip().equals(name)) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_NAME,
+                    "source name \"" + name + "\" has a comma or outer spaces, so snapshot_sources could not list it");
+        }
+        boolean staged = parseOptions(create.options(), create.postgresUrl() != null);
+        if (create.postgresUrl() != null && create.publication() == null) {
+            throw new LivemirrorException(SqlState.SYNTAX_ERROR, "a source FROM POSTGRES needs PUBLICATION 'name'");
+        }
+        PostgresOrigin origin = create.postgresUrl() == null
+                ? null
+                : new PostgresOrigin(
+                        create.postgresUrl(), Objects.requireNonNull(create.publication()), create.options(), Map.of());
+        List<TableSchema> publishedTables = origin == null || catalog.findSource(name) != null
+                ? List.of()
+                : connector.checkSource(name, origin.connectionUrl(), origin.publicationName());
+        return new CatalogChange("CREATE SOURCE", (editor, notices) -> {
+            if (editor.getCatalog().findSource(name) != null) {
+                CatalogObjects.reportDuplicate(
+                        SqlState.DUPLICATE_OBJECT, "source", name, create.ifNotExists(), notices);
+                return;
+            }
+            publishedTables.forEach(table -> addPublishedTable(editor, table, notices));
+            editor.createSource(name, staged, origin);
+        });
+    }
+
+    static CatalogChange compileActivate(ActivateSource activate) {
+        return new CatalogChange(
+                "ALTER SOURCE",
+                (editor, _) -> editor.putSource(CatalogObjects.getSource(editor.getCatalog(), activate.name())
+                        .withStaged(false)));
+    }
+
+    static CatalogChange compileFinish(FinishSource finish) {
+        return new CatalogChange(
+                "ALTER SOURCE",
+                (editor, _) -> editor.putSource(CatalogObjects.getSource(editor.getCatalog(), finish.name())
+                        .withFinished()));
+    }
+
+    CatalogChange compileConnectionChange(SetSourceConnection change, Catalog catalog) {
+        connector.checkConnectionChange(
+                getPostgresSource(catalog, change.name()).id(), change.postgresUrl());
+        return new CatalogChange("ALTER SOURCE", (editor, _) -> {
+            SourceDefinition source = getPostgresSource(editor.getCatalog(), change.name());
+            editor.putSource(source.withPostgres(
+                    Objects.requireNonNull(source.postgres()).withConnectionUrl(change.postgresUrl())));
+        });
+    }
+
+    static CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
+        return new CatalogChange("ALTER SOURCE", (editor, _) -> {
+            Catalog catalog = editor.getCatalog();
+            SourceDefinition source = getPostgresSource(catalog, reload.name());
+            int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
+                    .schema()
+                    .id();
+            editor.putSource(source.withPostgres(
+                    Objects.requireNonNull(source.postgres()).withReload(tableId)));
+        });
+    }
+
+    private static SourceDefinition getPostgresSource(Catalog catalog, String name) {
+        SourceDefinition source = CatalogObjects.getSource(catalog, name);
+        if (source.postgres() == null) {
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "source \"" + name + "\" is not FROM POSTGRES: its client connects, and reloads with load_begin");
+        }
+        if (source.finished()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source \"" + name + "\" is finished");
+        }
+        return source;
+    }
+
+    /** Creates a table that a source publishes, and its schema. The ids in {@code published} are ignored. */
+    public static TableDefinition createPublishedTable(CatalogEditor editor, TableSchema published) {
+        if (CatalogObjects.hasRelation(editor.getCatalog(), published.schemaName(), published.name())) {
+            throw new LivemirrorException(
+                    SqlState.DUPLICATE_TABLE, "view " + published.formatName() + " already exists");
+        }
+        CatalogObjects.requireUserSchemaName(published.schemaName());
+        TableDefinition table = TableEditor.createTable(
+                        editor.allocateId(),
+                        published.schemaName(),
+                        published.name(),
+                        published.columns(),
+                        listKeyColumnNames(published))
+                .build();
+        editor.addSchema(published.schemaName());
+        editor.putTable(table);
+        return table;
+    }
+
+    private static void addPublishedTable(CatalogEditor editor, TableSchema published, Consumer<String> notices) {
+        TableDefinition existing = editor.getCatalog().findTable(published.schemaName(), published.name());
+        if (existing == null) {
+            notices.accept("created table "
+                    + createPublishedTable(editor, published).schema().formatName());
+        } else if (!Set.copyOf(listKeyColumnNames(existing.schema()))
+                .equals(Set.copyOf(listKeyColumnNames(published)))) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "table %s has the primary key %s, but the source's is %s"
+                            .formatted(
+                                    published.formatName(),
+                                    listKeyColumnNames(existing.schema()),
+                                    listKeyColumnNames(published)));
+        }
+    }
+
+    private static List<String> listKeyColumnNames(TableSchema table) {
+        return Arrays.stream(table.findKeyColumnIndexes())
+                .mapToObj(index -> table.columns().get(index).name())
+                .toList();
+    }
+
+    /** Validates all options, and returns whether the source is staged. */
+    private static boolean parseOptions(Map<String, String> options, boolean isPostgres) {
+        List<String> names = Stream.concat(
+                        Stream.of("staged"), isPostgres ? PostgresSourceOptions.NAMES.stream() : Stream.empty())
+                .toList();
+        for (String name : options.keySet()) {
+            if (!names.contains(name)) {
+                throw new LivemirrorException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "unrecognized source option \"" + name + "\"; expected one of " + names);
+            }
+        }
+        PostgresSourceOptions.parse(options);
+        return Settings.parseBooleanOption("staged", options.getOrDefault("staged", "false"));
+    }
+
+    /** Waits so that the statement after FINISH is no longer held back by the source. */
+    private boolean waitForFinish(int sourceId, long deadlineNanos) {
+        WatermarkView view = watermarks.getView();
+        while (true) {
+            SourceWatermark source = view.findSource(sourceId);
+            if (source != null && source.finished()) {
+                return true;
+            }
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            if (remainingNanos <= 0) {
+                return false;
+            }
+            try {
+                view = watermarks.waitForAdvance(view, remainingNanos);
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                return false;
+            }
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a table's next definition, and refuses the changes that stored rows cannot follow without a reload. */
+public final class TableEditor {
+    public static final int MAX_COLUMN_COUNT = 1600;
+    public static final int MAX_KEY_COLUMN_COUNT = 32;
+
+    private static final String SOURCE_COLUMN_NAME = "_source";
+
+    private final int tableId;
+    private final String schemaName;
+    private final @Nullable TableSchema previousSchema;
+    private final List<ColumnSchema> columns = new ArrayList<>();
+    private final Map<String, Integer> formerColumnIds = new HashMap<>();
+    private String name;
+    private List<Integer> keyColumnIds = List.of();
+    private List<Integer> shardKeyColumnIds = List.of();
+    private int nextColumnId = 1;
+
+    private TableEditor(int tableId, String schemaName, String name, @Nullable TableSchema previousSchema) {
+        this.tableId = tableId;
+        this.schemaName = schemaName;
+        this.name = name;
+        this.previousSchema = previousSchema;
+    }
+
+    /** Starts version 1 of a table. The ids of {@code columns} are ignored. */
+    public static TableEditor createTable(
+            int tableId, String schemaName, String name, List<ColumnSchema> columns, List<String> keyColumnNames) {
+        TableEditor editor = new TableEditor(tableId, schemaName, name, null);
+        for (ColumnSchema column : columns) {
+            boolean nullable = column.nullable() && !keyColumnNames.contains(column.name());
+            editor.addColumn(new ColumnSchema(0, column.name(), column.type(), nullable, column.defaultText()));
+        }
+        editor.setPrimaryKey(keyColumnNames);
+        return editor;
+    }
+
+    public static TableEditor alterTable(TableDefinition table) {
+        TableSchema schema = table.schema();
+        TableEditor editor = new TableEditor(schema.id(), schema.schemaName(), schema.name(), schema);
+        editor.columns.addAll(schema.columns());
+        editor.keyColumnIds = schema.keyColumnIds();
+        editor.shardKeyColumnIds = table.shardKeyColumnIds();
+        editor.formerColumnIds.putAll(table.formerColumnIds());
+        editor.nextColumnId = table.nextColumnId();
+        return editor;
+    }
+
+    public List<ColumnSchema> getColumns() {
+        return List.copyOf(columns);
+    }
+
+    public boolean hasColumn(String columnName) {
+        return columns.stream().anyMatch(column -> column.name().equals(columnName));
+    }
+
+    /** Appends a column with a new id. */
+    public void addColumn(ColumnSchema column) {
+        requireUnusedName(column.name());
+        if (columns.size() == MAX_COLUMN_COUNT) {
+            throw new LivemirrorException(
+                    SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
+        }
+        if (!column.type().kind().isColumnKind()) {
+            throw LivemirrorException.createUnsupported(
+                    "type %s of column \"%s\"".formatted(column.type().formatName(), column.name()));
+        }
+        if (previousSchema != null && !column.nullable() && column.defaultText() == null) {
+            throw new LivemirrorException(
+                    SqlState.NOT_NULL_VIOLATION,
+                    "new column \"%s\" of relation \"%s\" is NOT NULL, so it needs a DEFAULT for the existing rows"
+                            .formatted(column.name(), name));
+        }
+        columns.add(new ColumnSchema(
+                nextColumnId++, column.name(), column.type(), column.nullable(), column.defaultText()));
+    }
+
+    public void dropColumn(String columnName) {
+        ColumnSchema column = getColumn(columnName);
+        if (keyColumnIds.contains(column.id())) {
+            throw LivemirrorException.createUnsupported("dropping primary key column \"" + columnName + "\"");
+        }
+        if (shardKeyColumnIds.contains(column.id())) {
+            shardKeyColumnIds = List.of();
+        }
+        columns.remove(column);
+        formerColumnIds.put(columnName, column.id());
+    }
+
+    public void renameColumn(String columnName, String newName) {
+        ColumnSchema column = getColumn(columnName);
+        requireUnusedName(newName);
+        formerColumnIds.put(columnName, column.id());
+        replaceColumn(column, newName, column.type(), column.nullable());
+    }
+
+    public void widenColumn(String columnName, DataType type) {
+        ColumnSchema column = getColumn(columnName);
+        boolean changesKeyEncoding = keyColumnIds.contains(column.id())
+                && (type.getPhysicalType() != column.type().getPhysicalType()
+                        || type.scale() != column.type().scale());
+        if (changesKeyEncoding || !TypeWidening.isWidening(column.type(), type)) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "changing %scolumn \"%s\" from type %s to %s is not supported: %s"
+                            .formatted(
+                                    changesKeyEncoding ? "primary key " : "",
+                                    columnName,
+                                    column.type().formatName(),
+                                    type.formatName(),
+                                    changesKeyEncoding ? "stored keys would change" : "the new type must be wider"));
+        }
+        replaceColumn(column, columnName, type, column.nullable());
+    }
+
+    public void dropNotNull(String columnName) {
+        ColumnSchema column = getColumn(columnName);
+        if (keyColumnIds.contains(column.id())) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_TABLE_DEFINITION, "column \"" + columnName + "\" is in a primary key");
+        }
+        replaceColumn(column, columnName, column.type(), true);
+    }
+
+    public void renameTable(String newName) {
+        name = newName;
+    }
+
+    public void setShardKey(List<String> columnNames) {
+        shardKeyColumnIds = resolveKey(columnNames);
+    }
+
+    /** Returns the definition. Its version increases only if the schema differs from the previous one. */
+    public TableDefinition build() {
+        TableSchema schema = buildSchema(previousSchema == null ? 1 : previousSchema.version());
+        if (previousSchema != null && !schema.equals(previousSchema)) {
+            schema = buildSchema(previousSchema.version() + 1);
+        }
+        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds);
+    }
+
+    private TableSchema buildSchema(int version) {
+        return new TableSchema(tableId, version, schemaName, name, columns, keyColumnIds);
+    }
+
+    private void setPrimaryKey(List<String> columnNames) {
+        if (columnNames.isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "table \"" + name + "\" has no PRIMARY KEY, which a mirrored table needs for updates and deletes");
+        }
+        keyColumnIds = resolveKey(columnNames);
+    }
+
+    private List<Integer> resolveKey(List<String> columnNames) {
+        if (columnNames.size() > MAX_KEY_COLUMN_COUNT) {
+            throw new LivemirrorException(
+                    SqlState.TOO_MANY_COLUMNS, "a key can have at most " + MAX_KEY_COLUMN_COUNT + " columns");
+        }
+        List<Integer> columnIds = new ArrayList<>();
+        for (String columnName : columnNames) {
+            ColumnSchema column = getColumn(columnName);
+            if (columnIds.contains(column.id())) {
+                throw new LivemirrorException(
+                        SqlState.DUPLICATE_COLUMN, "column \"" + columnName + "\" appears twice in a key");
+            }
+            if (column.type().kind() == TypeKind.JSON) {
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "key column \"" + columnName + "\" has type json, which has no equality");
+            }
+            columnIds.add(column.id());
+        }
+        return columnIds;
+    }
+
+    private ColumnSchema getColumn(String columnName) {
+        return columns.get(CatalogObjects.getColumnIndex(buildSchema(0), columnName));
+    }
+
+    private void replaceColumn(ColumnSchema column, String columnName, DataType type, boolean nullable) {
+        String defaultText = column.defaultText();
+        boolean isNumeric = column.type().kind() == TypeKind.NUMERIC;
+        if (defaultText != null && (isNumeric || column.type().kind() == TypeKind.REAL)) {
+            // The text depends on the old type: a real 0.1 is another value as a double, and a numeric keeps its scale.
+            defaultText = TextFormat.formatObject(
+                    type, TextFormat.parseObject(column.type(), defaultText, ZoneOffset.UTC), ZoneOffset.UTC);
+        }
+        boolean losesScale = isNumeric && !type.equals(column.type()) && type.precision() == DataType.UNSPECIFIED;
+        int formerScale = losesScale ? column.type().scale() : column.formerScale();
+        columns.set(
+                columns.indexOf(column),
+                new ColumnSchema(column.id(), columnName, type, nullable, defaultText, formerScale));
+    }
+
+    private void requireUnusedName(String columnName) {
+        if (columnName.equals(SOURCE_COLUMN_NAME)) {
+            throw new LivemirrorException(
+                    SqlState.DUPLICATE_COLUMN,
+                    "column name \"" + columnName + "\" conflicts with a system column name");
+        }
+        if (hasColumn(columnName)) {
+            throw new LivemirrorException(
+                    SqlState.DUPLICATE_COLUMN,
+                    "column \"%s\" of relation \"%s\" already exists".formatted(columnName, name));
+        }
+    }
+}

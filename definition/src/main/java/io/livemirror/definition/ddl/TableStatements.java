@@ -1,0 +1,157 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.definition.relation.Constants;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
+import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
+import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
+import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
+import io.livemirror.sql.ast.DefinitionStatement.ColumnDefinition;
+import io.livemirror.sql.ast.DefinitionStatement.CreateTable;
+import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
+import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
+import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
+import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
+import io.livemirror.sql.ast.DefinitionStatement.TableAction;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.binder.ConstantBinder;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE TABLE and ALTER TABLE. */
+final class TableStatements {
+    /** The source generates the values of a serial column, so the mirror needs only its integer type. */
+    private static final Map<String, DataType> SERIAL_TYPES =
+            Map.of("smallserial", DataType.SMALLINT, "serial", DataType.INTEGER, "bigserial", DataType.BIGINT);
+
+    private final SearchPath searchPath;
+    private final EvaluationContext context;
+
+    TableStatements(SearchPath searchPath, EvaluationContext context) {
+        this.searchPath = searchPath;
+        this.context = context;
+    }
+
+    CatalogChange compileCreate(CreateTable create) {
+        List<ColumnSchema> columns = create.columns().stream()
+                .map(column -> resolveColumn(column, true))
+                .toList();
+        return new CatalogChange("CREATE TABLE", (editor, notices) -> {
+            Catalog catalog = editor.getCatalog();
+            String schemaName = CatalogObjects.resolveCreationSchema(catalog, searchPath, create.name());
+            String name = create.name().name();
+            if (CatalogObjects.hasRelation(catalog, schemaName, name)) {
+                CatalogObjects.reportDuplicate(
+                        SqlState.DUPLICATE_TABLE, "relation", name, create.ifNotExists(), notices);
+                return;
+            }
+            TableEditor table =
+                    TableEditor.createTable(editor.allocateId(), schemaName, name, columns, create.primaryKey());
+            table.setShardKey(create.shardKey());
+            editor.putTable(table.build());
+        });
+    }
+
+    CatalogChange compileAlter(AlterTable alter) {
+        return new CatalogChange("ALTER TABLE", (editor, notices) -> {
+            Catalog before = editor.getCatalog();
+            TableDefinition table = CatalogObjects.findTable(before, searchPath, alter.name());
+            if (table == null) {
+                CatalogObjects.reportMissing(
+                        SqlState.UNDEFINED_TABLE, "relation", alter.name(), alter.ifExists(), notices);
+                return;
+            }
+            TableEditor tableEditor = TableEditor.alterTable(table);
+            for (TableAction action : alter.actions()) {
+                applyAction(action, tableEditor, editor, notices);
+            }
+            editor.putTable(tableEditor.build());
+            ViewStatements.requireUnchangedViews(
+                    before, editor.getCatalog(), table.schema().id());
+        });
+    }
+
+    private void applyAction(TableAction action, TableEditor table, CatalogEditor editor, Consumer<String> notices) {
+        switch (action) {
+            case AddColumn add
+            when add.ifNotExists() && table.hasColumn(add.column().name()) ->
+                CatalogObjects.reportDuplicate(
+                        SqlState.DUPLICATE_COLUMN, "column", add.column().name(), true, notices);
+            case AddColumn add -> table.addColumn(resolveColumn(add.column(), false));
+            case DropColumn drop
+            when drop.ifExists() && !table.hasColumn(drop.columnName()) ->
+                CatalogObjects.reportMissing(SqlState.UNDEFINED_COLUMN, "column", drop.columnName(), true, notices);
+            case DropColumn drop -> table.dropColumn(drop.columnName());
+            case RenameColumn rename -> table.renameColumn(rename.columnName(), rename.newName());
+            case AlterColumnType change ->
+                table.widenColumn(change.columnName(), ConstantBinder.resolveType(change.type()));
+            case DropNotNull drop -> table.dropNotNull(drop.columnName());
+            case SetShardKey set -> table.setShardKey(set.columnNames());
+            case RenameTable rename -> {
+                if (CatalogObjects.hasRelation(
+                        editor.getCatalog(), table.build().schema().schemaName(), rename.newName())) {
+                    CatalogObjects.reportDuplicate(
+                            SqlState.DUPLICATE_TABLE, "relation", rename.newName(), false, notices);
+                }
+                table.renameTable(rename.newName());
+            }
+        }
+    }
+
+    private ColumnSchema resolveColumn(ColumnDefinition column, boolean isNewTable) {
+        DataType serialType = (!isNewTable || column.type().isArray())
+                ? null
+                : SERIAL_TYPES.get(column.type().name());
+        DataType type = serialType != null ? serialType : ConstantBinder.resolveType(column.type());
+        ExpressionNode defaultValue = column.defaultValue();
+        String defaultText =
+                defaultValue == null ? null : evaluateDefault(column.name(), defaultValue, type, isNewTable);
+        return new ColumnSchema(0, column.name(), type, !column.notNull(), defaultText);
+    }
+
+    /**
+     * Only the source can evaluate a default such as {@code now()}. A new table ignores it, so that the source's DDL can
+     * be pasted. A new column needs the value of the existing rows, so it must be a constant.
+     */
+    private @Nullable String evaluateDefault(
+            String columnName, ExpressionNode node, DataType type, boolean isNewTable) {
+        if (callsFunction(node)) {
+            if (isNewTable) {
+                return null;
+            }
+            throw LivemirrorException.createUnsupported(
+                    "a function in the default of new column \"" + columnName + "\"");
+        }
+        Literal value = Constants.evaluateExpression(ConstantBinder.bindConstant(node, type), context);
+        if (value.isNull()) {
+            return null;
+        }
+        return new String(
+                TextFormat.format(type, Literals.toVector(value, 1), 0, ZoneOffset.UTC), StandardCharsets.UTF_8);
+    }
+
+    private static boolean callsFunction(ExpressionNode node) {
+        return switch (node) {
+            case ExpressionNode.FunctionCall _, ExpressionNode.ValueKeyword _ -> true;
+            case ExpressionNode.Cast cast -> callsFunction(cast.operand());
+            case ExpressionNode.Operator operator ->
+                operator.operands().stream().anyMatch(TableStatements::callsFunction);
+            default -> false;
+        };
+    }
+}

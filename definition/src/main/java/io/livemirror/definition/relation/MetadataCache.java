@@ -1,0 +1,91 @@
+package io.livemirror.definition.relation;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.sql.pgcatalog.DatabaseMetadata;
+import io.livemirror.sql.pgcatalog.PgCatalog;
+import io.livemirror.sql.pgcatalog.RelationMetadata;
+import io.livemirror.sql.pgcatalog.RelationMetadata.Attribute;
+import io.livemirror.system.SystemTables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a catalog for pg_catalog, and keeps the latest description. Thread-safe. */
+public final class MetadataCache {
+    private record Entry(Catalog catalog, DatabaseMetadata metadata) {}
+
+    private volatile @Nullable Entry latest;
+
+    /** Returns the catalog id of the object with {@code oid}, or 0 for a built-in relation. */
+    public static int getObjectId(long oid) {
+        return (int) Math.max((oid - DatabaseMetadata.DATABASE_OID) / RelationMetadata.OID_COUNT, 0);
+    }
+
+    public DatabaseMetadata getMetadata(Catalog catalog) {
+        Entry entry = latest;
+        if (entry == null || !entry.catalog.equals(catalog)) {
+            entry = new Entry(catalog, describeCatalog(catalog));
+            latest = entry;
+        }
+        return entry.metadata;
+    }
+
+    private static long getOid(int objectId) {
+        return DatabaseMetadata.DATABASE_OID + (long) objectId * RelationMetadata.OID_COUNT;
+    }
+
+    private static DatabaseMetadata describeCatalog(Catalog catalog) {
+        List<RelationMetadata> relations = new ArrayList<>();
+        PgCatalog.RELATIONS.values().forEach(relation -> relations.add(relation.getMetadata()));
+        SystemTables.RELATIONS.values().forEach(relation -> relations.add(relation.getMetadata()));
+        catalog.tables().values().forEach(table -> relations.add(describeTable(table.schema())));
+        catalog.views().values().forEach(view -> relations.add(describeView(catalog, view)));
+        return new DatabaseMetadata(
+                Catalog.DEFAULT_NAME,
+                Stream.concat(SearchPath.BUILT_IN_SCHEMA_NAMES.stream(), catalog.schemaNames().stream())
+                        .toList(),
+                relations,
+                catalog.roles().values().stream()
+                        .map(MetadataCache::describeRole)
+                        .toList());
+    }
+
+    private static RelationMetadata describeTable(TableSchema table) {
+        List<Attribute> attributes = table.columns().stream()
+                .map(column -> new Attribute(column.name(), column.type(), column.nullable(), column.defaultText()))
+                .toList();
+        List<Integer> keyNumbers = Arrays.stream(table.findKeyColumnIndexes())
+                .mapToObj(index -> index + 1)
+                .toList();
+        return new RelationMetadata(getOid(table.id()), table.schemaName(), table.name(), attributes, keyNumbers, null);
+    }
+
+    private static RelationMetadata describeView(Catalog catalog, ViewDefinition view) {
+        List<Attribute> attributes;
+        try {
+            attributes = CatalogLookup.bindViewColumns(catalog, view).stream()
+                    .map(column -> new Attribute(column.name(), column.type(), true, null))
+                    .toList();
+        } catch (LivemirrorException _) {
+            // A source's schema change can invalidate a view. Queries on it report why; other relations stay listed.
+            attributes = List.of();
+        }
+        return new RelationMetadata(
+                getOid(view.id()), view.schemaName(), view.name(), attributes, List.of(), view.queryText());
+    }
+
+    private static DatabaseMetadata.Role describeRole(RoleDefinition role) {
+        List<String> settings = role.settings().entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + entry.getValue())
+                .sorted()
+                .toList();
+        return new DatabaseMetadata.Role(
+                getOid(role.id()), role.name(), role.administrator(), role.canLogin(), settings);
+    }
+}

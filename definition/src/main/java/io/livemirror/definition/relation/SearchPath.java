@@ -1,0 +1,77 @@
+package io.livemirror.definition.relation;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.sql.pgcatalog.PgCatalog;
+import io.livemirror.sql.pgcatalog.VirtualRelation;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.system.SystemTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The schemas in which unqualified names are looked up, in order. They need not exist. */
+public record SearchPath(List<String> schemaNames) {
+    public static final List<String> BUILT_IN_SCHEMA_NAMES =
+            List.of(PgCatalog.SCHEMA_NAME, PgCatalog.INFORMATION_SCHEMA_NAME, SystemTables.SCHEMA_NAME);
+
+    /** Removes the quotes from the items of {@code search_path}, and replaces {@code $user}. */
+    public static SearchPath fromSetting(List<String> items, String roleName) {
+        List<String> schemaNames = new ArrayList<>(items.size());
+        for (String item : items) {
+            boolean isQuoted = item.length() > 2 && item.startsWith("\"") && item.endsWith("\"");
+            String name = isQuoted ? item.substring(1, item.length() - 1).replace("\"\"", "\"") : item;
+            schemaNames.add(name.equals("$user") ? roleName : name);
+        }
+        return new SearchPath(schemaNames);
+    }
+
+    public List<String> listExistingSchemas(Catalog catalog) {
+        return schemaNames.stream()
+                .filter(name -> catalog.schemaNames().contains(name) || BUILT_IN_SCHEMA_NAMES.contains(name))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the relation or null. As in PostgreSQL, pg_catalog comes first unless the path lists it. */
+    public @Nullable Relation findRelation(Catalog catalog, @Nullable String schemaName, String name) {
+        if (schemaName != null) {
+            return findInSchema(catalog, schemaName, name);
+        }
+        Relation relation =
+                schemaNames.contains(PgCatalog.SCHEMA_NAME) ? null : findInSchema(catalog, PgCatalog.SCHEMA_NAME, name);
+        for (int index = 0; relation == null && index < schemaNames.size(); index++) {
+            relation = findInSchema(catalog, schemaNames.get(index), name);
+        }
+        return relation;
+    }
+
+    /** Returns the catalog id of a mirrored table or a view, or 0 for a built-in relation. */
+    public static int getRelationId(Catalog catalog, Relation relation) {
+        return switch (relation) {
+            case Relation.MirroredTable table -> table.schema().id();
+            case Relation.View view ->
+                Objects.requireNonNull(catalog.findView(view.schemaName(), view.name()))
+                        .id();
+            case Relation.VirtualTable _ -> 0;
+        };
+    }
+
+    static @Nullable Relation findInSchema(Catalog catalog, String schemaName, String name) {
+        if (BUILT_IN_SCHEMA_NAMES.contains(schemaName)) {
+            String qualifiedName = schemaName + "." + name;
+            VirtualRelation relation = schemaName.equals(SystemTables.SCHEMA_NAME)
+                    ? SystemTables.RELATIONS.get(qualifiedName)
+                    : PgCatalog.RELATIONS.get(qualifiedName);
+            return relation == null ? null : relation.getTable();
+        }
+        TableDefinition table = catalog.findTable(schemaName, name);
+        if (table != null) {
+            return new Relation.MirroredTable(table.schema(), table.shardKeyColumnIds());
+        }
+        ViewDefinition view = catalog.findView(schemaName, name);
+        return view == null ? null : new Relation.View(schemaName, name, view.columnNames(), view.queryText());
+    }
+}

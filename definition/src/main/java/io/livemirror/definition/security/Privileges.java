@@ -1,0 +1,77 @@
+package io.livemirror.definition.security;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationRead;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Decides what a role may read. Only superusers create views, so a grant on a view covers what the view reads. */
+public final class Privileges {
+    private Privileges() {}
+
+    public static void requireSelect(RoleDefinition role, Catalog catalog, List<RelationRead> reads) {
+        if (role.administrator()) {
+            return;
+        }
+        for (RelationRead read : reads) {
+            if (read.isThroughView()) {
+                continue;
+            }
+            switch (read.relation()) {
+                case Relation.MirroredTable table -> requireColumns(role, table.schema(), read);
+                case Relation.View view -> {
+                    if (!canSelectRelation(role, SearchPath.getRelationId(catalog, view))) {
+                        throw createDenial("view " + view.name());
+                    }
+                }
+                case Relation.VirtualTable _ -> {}
+            }
+        }
+    }
+
+    public static boolean canSelectRelation(RoleDefinition role, int relationId) {
+        return hasGrant(role, relationId, List::isEmpty);
+    }
+
+    public static boolean canSelectAnyColumn(RoleDefinition role, int relationId) {
+        return hasGrant(role, relationId, _ -> true);
+    }
+
+    public static boolean canSelectColumn(RoleDefinition role, int relationId, int columnId) {
+        return hasGrant(role, relationId, columnIds -> columnIds.isEmpty() || columnIds.contains(columnId));
+    }
+
+    private static void requireColumns(RoleDefinition role, TableSchema table, RelationRead read) {
+        if (!canSelectAnyColumn(role, table.id())) {
+            throw createDenial("table " + table.name());
+        }
+        for (String columnName : read.columnNames()) {
+            // The only name without an index is _source, which any grant on the table covers.
+            int columnIndex = table.findColumnIndex(columnName);
+            if (columnIndex >= 0
+                    && !canSelectColumn(
+                            role, table.id(), table.columns().get(columnIndex).id())) {
+                throw createDenial("column " + columnName + " of table " + table.name());
+            }
+        }
+    }
+
+    private static boolean hasGrant(RoleDefinition role, int relationId, Predicate<List<Integer>> coversColumns) {
+        return role.administrator()
+                || role.grants().stream()
+                        .anyMatch(grant -> grant.privilege() == Grant.Privilege.SELECT
+                                && grant.objectId() == relationId
+                                && coversColumns.test(grant.columnIds()));
+    }
+
+    private static LivemirrorException createDenial(String object) {
+        return new LivemirrorException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + object);
+    }
+}

@@ -1,0 +1,70 @@
+package io.livemirror.execution.executor;
+
+import io.livemirror.execution.expression.ConstantFolder;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.OuterReference;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.join.HashJoin;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Join;
+import io.livemirror.execution.plan.PlanRewriter;
+import io.livemirror.execution.scan.PinnedSource;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the enclosing plan nodes have bound for a subtree. Immutable.
+ *
+ * @param sessionContext folds parameters and stable functions; null in a fragment, where they are already folded
+ * @param sharedJoins joins whose tables are already built, by the identity of their nodes
+ */
+record ExecutionScope(
+        @Nullable EvaluationContext sessionContext,
+        List<PinnedSource> sources,
+        Map<Integer, Literal> references,
+        Map<Integer, RowBuffer> ctes,
+        IdentityHashMap<Join, HashJoin> sharedJoins) {
+    ExecutionScope withSource(PinnedSource source, IdentityHashMap<Join, HashJoin> joins) {
+        return new ExecutionScope(sessionContext, List.of(source), references, ctes, joins);
+    }
+
+    ExecutionScope withCte(int cteId, RowBuffer rows) {
+        Map<Integer, RowBuffer> extended = new HashMap<>(ctes);
+        extended.put(cteId, rows);
+        return new ExecutionScope(sessionContext, sources, references, extended, sharedJoins);
+    }
+
+    ExecutionScope withReferences(List<Integer> referenceIds, List<Literal> values) {
+        Map<Integer, Literal> extended = new HashMap<>(references);
+        for (int index = 0; index < values.size(); index++) {
+            extended.put(referenceIds.get(index), values.get(index));
+        }
+        return new ExecutionScope(sessionContext, sources, extended, ctes, sharedJoins);
+    }
+
+    /** Replaces the parameters, stable functions and bound outer references of {@code expression} with literals. */
+    Expression bindExpression(Expression expression) {
+        Expression folded =
+                sessionContext == null ? expression : ConstantFolder.foldForExecution(expression, sessionContext);
+        if (references.isEmpty() || !Expressions.containsNode(folded, OuterReference.class::isInstance)) {
+            return folded;
+        }
+        Expression substituted = Expressions.rewriteBottomUp(
+                folded,
+                node -> node instanceof OuterReference reference && references.containsKey(reference.id())
+                        ? references.get(reference.id())
+                        : node);
+        return ConstantFolder.foldForExecution(substituted, null);
+    }
+
+    /** Returns a copy of {@code node} with its own expressions bound, and the same inputs. */
+    <T extends PlanNode> T bindNode(T node, Class<T> nodeClass) {
+        return nodeClass.cast(new PlanRewriter(input -> input, this::bindExpression).rewriteNode(node));
+    }
+}

@@ -1,5 +1,0 @@
-/** Validation of DDL statements and their application to the catalog. */
-@NullMarked
-package io.livemirror.pgwire.ddl;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Resolution of relation names and constants against a catalog version. */
-@NullMarked
-package io.livemirror.pgwire.relation;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Sessions: statements, portals and transactions, independent of the wire format. */
-@NullMarked
-package io.livemirror.pgwire.session;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,145 @@
+package io.livemirror.protocol.change;
+
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.PhysicalType;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Collects some columns of the rows of one batch, and encodes them by column. The values are stored by row, so that an
+ * append is one sequential copy without a branch per column.
+ */
+final class ChangeRowBuffer {
+    private static final int INITIAL_ROW_CAPACITY = 16;
+
+    private final ColumnSchema[] columns;
+    /** For each of {@link #columns}, its index in a {@link ChangeRow}. */
+    private final int[] columnIndexes;
+    /** The positions in {@link #columns} of the variable-width ones. */
+    private final int[] bytesPositions;
+
+    private final byte[][] dataByPosition;
+    private final int[] dataLengthByPosition;
+    private long[] values;
+    private byte[] states;
+    private long[] columnValues = new long[INITIAL_ROW_CAPACITY];
+    private long[] columnStates = new long[INITIAL_ROW_CAPACITY];
+    private int rowCount;
+
+    ChangeRowBuffer(TableSchema schema, int[] columnIndexes) {
+        this.columnIndexes = columnIndexes;
+        columns = Arrays.stream(columnIndexes).mapToObj(schema.columns()::get).toArray(ColumnSchema[]::new);
+        bytesPositions = IntStream.range(0, columns.length)
+                .filter(position -> !isLong(columns[position]))
+                .toArray();
+        dataByPosition = new byte[columns.length][0];
+        dataLengthByPosition = new int[columns.length];
+        values = new long[INITIAL_ROW_CAPACITY * columns.length];
+        states = new byte[values.length];
+    }
+
+    /** Appends the columns of {@code row}, and returns the bytes that they take when decoded. */
+    int appendRow(ChangeRow row) {
+        if (rowCount == columnValues.length) {
+            growArrays();
+        }
+        int offset = rowCount++ * columns.length;
+        for (int position = 0; position < columnIndexes.length; position++) {
+            values[offset + position] = row.values[columnIndexes[position]];
+            states[offset + position] = row.states[columnIndexes[position]];
+        }
+        int byteCount = columns.length * Long.BYTES;
+        for (int position : bytesPositions) {
+            if (states[offset + position] == ChangeRow.PRESENT) {
+                byteCount += appendBytes(position, row, columnIndexes[position]);
+            } else {
+                values[offset + position] = 0;
+            }
+        }
+        return byteCount;
+    }
+
+    void removeLastRow() {
+        int offset = --rowCount * columns.length;
+        for (int position : bytesPositions) {
+            dataLengthByPosition[position] -= (int) values[offset + position];
+        }
+    }
+
+    /** Writes the columns and empties the buffer. */
+    void drainTo(BatchOutput output) {
+        output.writeUnsigned(columns.length);
+        for (int position = 0; position < columns.length; position++) {
+            writeColumn(position, output);
+        }
+        rowCount = 0;
+        Arrays.fill(dataLengthByPosition, 0);
+    }
+
+    private void growArrays() {
+        values = Arrays.copyOf(values, 2 * values.length);
+        states = Arrays.copyOf(states, values.length);
+        columnValues = new long[2 * rowCount];
+        columnStates = new long[2 * rowCount];
+    }
+
+    private int appendBytes(int position, ChangeRow row, int columnIndex) {
+        int length = (int) row.values[columnIndex];
+        int dataLength = dataLengthByPosition[position];
+        byte[] data = dataByPosition[position];
+        if (dataLength + length > data.length) {
+            data = Arrays.copyOf(data, Math.max(dataLength + length, 2 * data.length));
+            dataByPosition[position] = data;
+        }
+        System.arraycopy(row.arrays[columnIndex], row.starts[columnIndex], data, dataLength, length);
+        dataLengthByPosition[position] = dataLength + length;
+        return length;
+    }
+
+    private void writeColumn(int position, BatchOutput output) {
+        ColumnSchema column = columns[position];
+        output.writeUnsigned(column.id());
+        output.writeUnsigned(column.type().getOid());
+        output.writeSigned(column.type().getTypeModifier());
+        int stateUnion = 0;
+        for (int rowIndex = 0, offset = position; rowIndex < rowCount; rowIndex++, offset += columns.length) {
+            columnValues[rowIndex] = values[offset];
+            stateUnion |= states[offset];
+        }
+        output.writeUnsigned(stateUnion);
+        if (stateUnion != ChangeRow.PRESENT) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                columnStates[rowIndex] = states[rowIndex * columns.length + position];
+            }
+            output.writePacked(columnStates, rowCount);
+            if (isLong(column)) {
+                replaceAbsentValues();
+            }
+        }
+        output.writePacked(columnValues, rowCount);
+        if (!isLong(column)) {
+            output.writeCompressed(dataByPosition[position], dataLengthByPosition[position]);
+        }
+    }
+
+    /** Gives null and omitted rows the value of another row, so that they do not widen the packed range. */
+    private void replaceAbsentValues() {
+        long presentValue = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (columnStates[rowIndex] == ChangeRow.PRESENT) {
+                presentValue = columnValues[rowIndex];
+                break;
+            }
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            // Nulls are unpredictable, so a mask selects the value instead of a branch.
+            long absentMask = -columnStates[rowIndex] >> 63;
+            columnValues[rowIndex] = (columnValues[rowIndex] & ~absentMask) | (presentValue & absentMask);
+        }
+    }
+
+    private static boolean isLong(ColumnSchema column) {
+        return column.type().getPhysicalType() == PhysicalType.LONG;
+    }
+}

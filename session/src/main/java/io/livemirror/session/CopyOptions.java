@@ -1,0 +1,105 @@
+package io.livemirror.session;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.sql.relation.Relation.Column;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The validated options of COPY TO.
+ *
+ * @param isAlwaysQuoted by column index, from FORCE_QUOTE
+ */
+record CopyOptions(
+        Format format,
+        boolean hasHeader,
+        byte delimiter,
+        byte quote,
+        byte escape,
+        byte[] nullText,
+        boolean[] isAlwaysQuoted) {
+    enum Format {
+        TEXT(Set.of("format", "encoding", "header", "delimiter", "null")),
+        CSV(Set.of("format", "encoding", "header", "delimiter", "null", "quote", "escape", "force_quote")),
+        BINARY(Set.of("format", "encoding")),
+        BATCHES(Set.of("format"));
+
+        @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+        private final Set<String> optionNames;
+
+        Format(Set<String> optionNames) {
+            this.optionNames = optionNames;
+        }
+    }
+
+    static CopyOptions parse(Map<String, String> options, List<Column> columns) {
+        Format format = parseFormat(options.getOrDefault("format", "text"));
+        for (String name : options.keySet()) {
+            if (!format.optionNames.contains(name)) {
+                throw LivemirrorException.createUnsupported("COPY TO option \"" + name + "\" in format " + format);
+            }
+        }
+        if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8|unicode")) {
+            throw LivemirrorException.createUnsupported("COPY encoding " + options.get("encoding"));
+        }
+        boolean isCsv = format == Format.CSV;
+        byte delimiter = parseCharacter("delimiter", options.getOrDefault("delimiter", isCsv ? "," : "\t"));
+        String quoteText = options.getOrDefault("quote", "\"");
+        byte quote = parseCharacter("quote", quoteText);
+        byte escape = parseCharacter("escape", options.getOrDefault("escape", quoteText));
+        String nullText = options.getOrDefault("null", isCsv ? "" : "\\N");
+        if (isCsv ? delimiter == quote : String.valueOf((char) delimiter).matches("[\\\\.a-z0-9]")) {
+            throw createInvalid("COPY delimiter cannot be \"" + (char) delimiter + "\"");
+        }
+        if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r' || (isCsv && c == quote))) {
+            throw createInvalid("COPY null representation cannot contain the delimiter, the quote or a line break");
+        }
+        return new CopyOptions(
+                format,
+                Settings.parseBooleanOption("header", options.getOrDefault("header", "false")),
+                delimiter,
+                quote,
+                escape,
+                nullText.getBytes(StandardCharsets.UTF_8),
+                parseForceQuote(options.getOrDefault("force_quote", ""), columns));
+    }
+
+    private static Format parseFormat(String name) {
+        try {
+            return Format.valueOf(name.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException _) {
+            throw createInvalid("COPY format \"" + name + "\" not recognized");
+        }
+    }
+
+    private static byte parseCharacter(String optionName, String text) {
+        if (!text.matches("[\\p{ASCII}&&[^\\r\\n]]")) {
+            throw createInvalid("COPY " + optionName + " must be a single one-byte character, and not a line break");
+        }
+        return (byte) text.charAt(0);
+    }
+
+    private static boolean[] parseForceQuote(String names, List<Column> columns) {
+        List<String> quotedNames = names.isEmpty() || names.equals("*") ? List.of() : List.of(names.split(",", -1));
+        List<String> columnNames = columns.stream().map(Column::name).toList();
+        for (String name : quotedNames) {
+            if (!columnNames.contains(name)) {
+                throw new LivemirrorException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+            }
+        }
+        boolean[] flags = new boolean[columns.size()];
+        for (int index = 0; index < flags.length; index++) {
+            flags[index] = names.equals("*") || quotedNames.contains(columnNames.get(index));
+        }
+        return flags;
+    }
+
+    private static LivemirrorException createInvalid(String message) {
+        return new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+}

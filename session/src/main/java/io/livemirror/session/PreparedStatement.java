@@ -1,0 +1,37 @@
+package io.livemirror.session;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.relation.Relation.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed statement with the description that the client received.
+ *
+ * @param parsed null for an empty query
+ * @param declaredTypes the parameter types that the client gave; the rest of {@code parameterTypes} were inferred
+ * @param columns null if the statement returns no rows
+ */
+public record PreparedStatement(
+        @Nullable ParsedStatement parsed,
+        List<DataType> declaredTypes,
+        List<DataType> parameterTypes,
+        @Nullable List<Column> columns,
+        long retainedBytes) {
+    private static final int BYTES_PER_TYPE = 64;
+
+    PreparedStatement(
+            @Nullable ParsedStatement parsed,
+            List<DataType> declaredTypes,
+            List<DataType> parameterTypes,
+            @Nullable List<Column> columns) {
+        this(
+                parsed,
+                declaredTypes,
+                parameterTypes,
+                columns,
+                (parsed == null ? 0 : SessionMemory.estimateSyntaxTreeBytes(parsed.text()))
+                        + (long) BYTES_PER_TYPE * (parameterTypes.size() + (columns == null ? 0 : columns.size())));
+    }
+}

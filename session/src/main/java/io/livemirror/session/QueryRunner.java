@@ -1,0 +1,228 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.query.QueryRequest;
+import io.livemirror.cluster.query.QueryResult;
+import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.definition.security.Privileges;
+import io.livemirror.definition.setting.SessionSettings;
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.SessionStatement;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.explain.PlanFormatter;
+import io.livemirror.sql.planner.PlannedQuery;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.Relation.Column;
+import io.livemirror.sql.relation.RelationRead;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a session's queries, checks their privileges and starts them on the gateway. */
+final class QueryRunner {
+    /** The errors that a catalog version which this node has not yet loaded could remove. */
+    private static final Set<SqlState> STALE_CATALOG_STATES =
+            EnumSet.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN, SqlState.INSUFFICIENT_PRIVILEGE);
+
+    /** A plan, and the catalog in which its names were resolved. */
+    record Plan(PlannedQuery query, Catalog catalog) {}
+
+    private final SessionState state;
+
+    QueryRunner(SessionState state) {
+        this.state = state;
+    }
+
+    /** Returns the query that a statement runs, or null if it runs none. */
+    static Statement.@Nullable Select findSelect(Statement statement) {
+        return switch (statement) {
+            case Statement.Select select -> select;
+            case Statement.Explain explain -> explain.select();
+            case Statement.CopyTo copy -> copy.select();
+            case SessionStatement.DeclareCursor declare -> declare.select();
+            default -> null;
+        };
+    }
+
+    /** Fails if DDL has changed the columns that the client was told to expect. */
+    static void requireSameTypes(@Nullable List<Column> expected, @Nullable List<Column> actual) {
+        if (!Objects.equals(expected, actual)) {
+            throw new ChangedResultTypeException();
+        }
+    }
+
+    Plan planQuery(String text, Statement.Select select, List<DataType> declaredTypes) {
+        Catalog newestCatalog = state.transaction.getNewestCatalog();
+        try {
+            return planAndAuthorize(text, select, declaredTypes);
+        } catch (LivemirrorException exception) {
+            if (STALE_CATALOG_STATES.contains(exception.getSqlState()) && loadNewerCatalog(newestCatalog)) {
+                return planAndAuthorize(text, select, declaredTypes);
+            }
+            throw exception;
+        }
+    }
+
+    List<Column> describeSelect(PreparedStatement statement) {
+        return planStatement(statement).query.columns();
+    }
+
+    /** Starts the statement's query, and returns once its snapshot is chosen. */
+    RowSource startQuery(
+            PreparedStatement statement, List<Literal> parameters, @Nullable List<Column> expectedColumns) {
+        Plan plan = planExecution(statement);
+        requireSameTypes(expectedColumns, plan.query.columns());
+        return openRows(submitQuery(statement, plan, parameters, false));
+    }
+
+    RowSource explainQuery(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
+        Plan plan = analyze ? planExecution(statement) : planStatement(statement);
+        PlanStatistics statistics = null;
+        OptionalLong snapshotMicros = OptionalLong.empty();
+        if (analyze) {
+            QueryResult result = submitQuery(statement, plan, parameters, true);
+            try (RowSource rows = openRows(result)) {
+                Batch batch;
+                do {
+                    batch = result.readBatch();
+                } while (batch != null);
+                statistics = result.getStatistics();
+                snapshotMicros = rows.getSnapshotMicros();
+            }
+        }
+        List<String> lines = new ArrayList<>(PlanFormatter.formatPlan(plan.query.plan(), statistics));
+        if (analyze) {
+            lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", state.activity.getRunningNanos() / 1e6));
+        }
+        return RowSource.ofText(lines.stream().map(List::of).toList(), 1, snapshotMicros);
+    }
+
+    private Plan planAndAuthorize(String text, Statement.Select select, List<DataType> declaredTypes) {
+        Catalog catalog = state.transaction.getQueryCatalog();
+        CatalogLookup lookup =
+                new CatalogLookup(catalog, state.getSearchPath(), state.service.statistics::getStatistics);
+        PlannedQuery query = state.service.planner.planQuery(text, select, declaredTypes, lookup);
+        Privileges.requireSelect(state.getCurrentRole(), catalog, query.reads());
+        return new Plan(query, catalog);
+    }
+
+    private boolean loadNewerCatalog(Catalog catalog) {
+        try {
+            return state.service.environment.catalogService().refresh().version() > catalog.version();
+        } catch (LivemirrorException _) {
+            // The query's own error is more useful than the object store's.
+            return false;
+        }
+    }
+
+    private Plan planStatement(PreparedStatement statement) {
+        ParsedStatement parsed = Objects.requireNonNull(statement.parsed());
+        Statement.Select select = Objects.requireNonNull(findSelect(parsed.statement()));
+        Plan plan = planQuery(parsed.text(), select, statement.declaredTypes());
+        List<DataType> types = plan.query.parameterTypes();
+        // The values were parsed with the types inferred at preparation, which DDL can have changed since.
+        return types.equals(statement.parameterTypes().subList(0, types.size()))
+                ? plan
+                : planQuery(parsed.text(), select, statement.parameterTypes());
+    }
+
+    /** Other nodes know only committed definitions, so a query cannot scan a table or source that is still pending. */
+    private Plan planExecution(PreparedStatement statement) {
+        Plan plan = planStatement(statement);
+        PendingDefinitions definitions = state.transaction.getDefinitions();
+        if (definitions == null || listTables(plan).stream().noneMatch(table -> isPending(table, definitions))) {
+            return plan;
+        }
+        if (state.transaction.isExplicit()) {
+            throw LivemirrorException.createUnsupported(
+                    "reading a table in the transaction that changed its definition or the sources (COMMIT first)");
+        }
+        state.transaction.commitDefinitions();
+        return planStatement(statement);
+    }
+
+    private boolean isPending(TableSchema table, PendingDefinitions definitions) {
+        TableDefinition committed =
+                state.transaction.getCommittedCatalog().tables().get(table.id());
+        return definitions.changesSources()
+                || committed == null
+                || !committed.schema().equals(table);
+    }
+
+    private static List<TableSchema> listTables(Plan plan) {
+        List<TableSchema> tables = new ArrayList<>();
+        for (RelationRead read : plan.query.reads()) {
+            if (read.relation() instanceof Relation.MirroredTable table) {
+                tables.add(table.schema());
+            }
+        }
+        return tables;
+    }
+
+    private QueryResult submitQuery(
+            PreparedStatement statement, Plan plan, List<Literal> parameters, boolean isAnalyzed) {
+        Transaction transaction = state.transaction;
+        Catalog catalog = transaction.getDefinitions() == null ? plan.catalog : transaction.getCommittedCatalog();
+        StatementContext context = new StatementContext(state, plan.catalog, parameters);
+        Statement.Select select = Objects.requireNonNull(
+                findSelect(Objects.requireNonNull(statement.parsed()).statement()));
+        QueryRequest request = new QueryRequest(
+                plan.query.plan(),
+                catalog,
+                context,
+                context::readVirtualTable,
+                createSnapshotOptions(select.maxStaleness()),
+                state.service.statistics::getLastRowCount,
+                transaction.acquireSnapshot(catalog, !listTables(plan).isEmpty()),
+                state.settings.getValue(Settings.AGGREGATE_CACHE),
+                state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
+                isAnalyzed);
+        return state.service.environment.gateway().startQuery(request);
+    }
+
+    private RowSource openRows(QueryResult result) {
+        try {
+            state.activity.attachQuery(result);
+            return new RowSource(_ -> readBatch(result), result.waitForSnapshot(), result::close);
+        } catch (RuntimeException exception) {
+            result.close();
+            throw exception;
+        }
+    }
+
+    private @Nullable Batch readBatch(QueryResult result) {
+        state.activity.attachQuery(result);
+        return result.readBatch();
+    }
+
+    private SnapshotOptions createSnapshotOptions(@Nullable String stalenessHint) {
+        SessionSettings settings = state.settings;
+        long maxStalenessMicros = stalenessHint == null
+                ? settings.getValue(Settings.MAX_STALENESS)
+                : Settings.MAX_STALENESS.parseValue(stalenessHint, state.getTimeZone());
+        long minTimestampMicros = settings.getValue(Settings.MIN_SNAPSHOT_TIMESTAMP);
+        long asOfTimestampMicros = settings.getValue(Settings.AS_OF_TIMESTAMP);
+        return new SnapshotOptions(
+                maxStalenessMicros == Settings.OFF ? SnapshotOptions.NO_STALENESS_LIMIT : maxStalenessMicros,
+                settings.getValue(Settings.STALENESS_WAIT),
+                minTimestampMicros == Settings.OFF ? SnapshotOptions.NO_MIN_TIMESTAMP : minTimestampMicros,
+                settings.getValue(Settings.SNAPSHOT_SOURCES),
+                settings.getValue(Settings.EXCLUDED_SOURCES),
+                asOfTimestampMicros == Settings.OFF ? SnapshotOptions.NEWEST_TIMESTAMP : asOfTimestampMicros);
+    }
+}

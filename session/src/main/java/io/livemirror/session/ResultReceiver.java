@@ -1,0 +1,29 @@
+package io.livemirror.session;
+
+import io.livemirror.core.vector.Batch;
+
+/** Receives what statements produce, on the session's thread. A call may block, which pauses the query. */
+public interface ResultReceiver {
+    void onNotice(Notice notice);
+
+    /** Reports the snapshot of the rows that follow, as microseconds and as the text that clients see. */
+    void onSnapshot(long timestampMicros, String timestampText);
+
+    /** Starts the rows of a statement of a script. The extended protocol describes its portals itself. */
+    void onRowDescription(RowFormat format);
+
+    void onRows(RowFormat format, Batch batch);
+
+    void onCopyStart(boolean isBinary, int columnCount);
+
+    void onCopyData(byte[] data);
+
+    void onCopyEnd();
+
+    void onCompletion(String commandTag);
+
+    /** Ends an execution that reached its row limit. */
+    void onSuspension();
+
+    void onEmptyQuery();
+}

@@ -1,0 +1,92 @@
+package io.livemirror.session;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.Vectors;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The remaining rows of a result, which can be read in chunks of any size. */
+final class RowSource implements AutoCloseable {
+    private final LongFunction<@Nullable Batch> reader;
+    private final OptionalLong snapshotMicros;
+    private final Runnable closer;
+    private @Nullable Batch batch;
+    private int rowIndex;
+    private boolean hasFailed;
+    private long remainingRowCount;
+
+    /** {@code reader} receives the number of rows that are needed, may return more, and returns null at the end. */
+    RowSource(LongFunction<@Nullable Batch> reader, OptionalLong snapshotMicros, Runnable closer) {
+        this.reader = reader;
+        this.snapshotMicros = snapshotMicros;
+        this.closer = closer;
+        this.remainingRowCount = Long.MAX_VALUE;
+    }
+
+    static RowSource ofText(List<List<String>> rows, int columnCount, OptionalLong snapshotMicros) {
+        ColumnVector[] columns = new ColumnVector[columnCount];
+        for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+            int index = columnIndex;
+            Object[] values = rows.stream().map(row -> row.get(index)).toArray();
+            columns[columnIndex] = Values.createVector(DataType.TEXT, values, values.length);
+        }
+        Queue<Batch> batches = new ArrayDeque<>(List.of(new Batch(columns, rows.size())));
+        return new RowSource(_ -> batches.poll(), snapshotMicros, () -> {});
+    }
+
+    /** Returns a source of the next {@code rowCount} rows. Closing it leaves this source open. */
+    RowSource limitRows(long rowCount) {
+        RowSource limited = new RowSource(this::readBatch, snapshotMicros, () -> {});
+        limited.remainingRowCount = rowCount;
+        return limited;
+    }
+
+    /** Returns whether a read has thrown, so that the remaining rows would be an incomplete result. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    OptionalLong getSnapshotMicros() {
+        return snapshotMicros;
+    }
+
+    /** Returns at most {@code maxRowCount} rows, or null at the end. */
+    @Nullable
+    Batch readBatch(long maxRowCount) {
+        long neededRowCount = Math.min(maxRowCount, remainingRowCount);
+        if (batch == null && neededRowCount > 0) {
+            hasFailed = true;
+            batch = reader.apply(neededRowCount);
+            hasFailed = false;
+            rowIndex = 0;
+        }
+        Batch current = batch;
+        if (current == null) {
+            close();
+            return null;
+        }
+        int count = (int) Math.min(neededRowCount, current.rowCount() - rowIndex);
+        Batch result =
+                count == current.rowCount() ? current : current.select(Vectors.createRange(rowIndex, count), count);
+        rowIndex += count;
+        remainingRowCount -= count;
+        if (rowIndex == current.rowCount()) {
+            batch = null;
+        }
+        return result;
+    }
+
+    @Override
+    public void close() {
+        remainingRowCount = 0;
+        batch = null;
+        closer.run();
+    }
+}

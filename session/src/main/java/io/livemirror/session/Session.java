@@ -1,0 +1,237 @@
+package io.livemirror.session;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.definition.relation.Constants;
+import io.livemirror.definition.setting.SessionSettings;
+import io.livemirror.definition.setting.Setting;
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
+import io.livemirror.sql.ast.DefinitionStatement;
+import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.SessionStatement;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.parser.SqlParser;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's session. Its methods follow the messages of the wire protocol, and results go to its {@link
+ * ResultReceiver}. After any exception the caller reports the error and calls {@link #handleError}.
+ */
+public final class Session implements AutoCloseable {
+    private final SessionState state;
+    private final Transaction transaction;
+    private final StatementExecutor executor;
+    private final Map<String, String> reportedValues = new HashMap<>();
+    private SessionSettings.@Nullable State reportedState;
+
+    Session(SessionState state) {
+        this.state = state;
+        this.transaction = state.transaction;
+        this.executor = new StatementExecutor(state);
+        state.activity.setIdleState(false, state.settings.getValue(Settings.APPLICATION_NAME));
+    }
+
+    public SessionActivity getActivity() {
+        return state.activity;
+    }
+
+    public SessionObjects getObjects() {
+        return state.objects;
+    }
+
+    public SessionMemory getMemory() {
+        return state.memory;
+    }
+
+    public ZoneId getTimeZone() {
+        return state.getTimeZone();
+    }
+
+    /** Returns ReadyForQuery's indicator: idle, in a transaction, or in a failed one. */
+    public char getTransactionIndicator() {
+        return transaction.getStatus() == Transaction.Status.FAILED ? 'E' : transaction.isExplicit() ? 'T' : 'I';
+    }
+
+    /** Returns how long the client may now stay idle, or 0 for no limit. */
+    public long getIdleTimeoutMicros() {
+        return state.settings.getValue(
+                transaction.isExplicit() ? Settings.IDLE_IN_TRANSACTION_TIMEOUT : Settings.IDLE_SESSION_TIMEOUT);
+    }
+
+    /** Marks the session idle, and passes on each reported setting that has changed since the previous call. */
+    public void enterIdleState(BiConsumer<String, String> changedSettings) {
+        state.activity.setIdleState(transaction.isExplicit(), state.settings.getValue(Settings.APPLICATION_NAME));
+        if (state.settings.getState().equals(reportedState)) {
+            return;
+        }
+        reportedState = state.settings.getState();
+        for (Setting<?> setting : Settings.listSettings()) {
+            if (setting.isReported()) {
+                String value = state.formatSetting(setting);
+                if (!value.equals(reportedValues.put(setting.getName(), value))) {
+                    changedSettings.accept(setting.getName(), value);
+                }
+            }
+        }
+    }
+
+    /** Runs the statements of {@code script} in one implicit transaction, and returns at most {@code maxRowCount} rows of each. */
+    public void executeScript(String script, long maxRowCount) {
+        state.objects.closeStatement("");
+        List<ParsedStatement> statements = parseScript(script);
+        if (statements.isEmpty()) {
+            state.receiver.onEmptyQuery();
+        }
+        for (int index = 0; index < statements.size(); index++) {
+            StatementExecutor.Mode mode =
+                    new StatementExecutor.Mode(true, statements.size() > 1, index == statements.size() - 1);
+            executeScriptStatement(statements.get(index), maxRowCount, mode);
+        }
+        synchronize();
+    }
+
+    /** Prepares a query again if another session's DDL changes its columns before it starts and sends anything. */
+    private void executeScriptStatement(ParsedStatement parsed, long maxRowCount, StatementExecutor.Mode mode) {
+        while (true) {
+            long catalogVersion = transaction.getQueryCatalog().version();
+            PreparedStatement statement = prepareParsed(parsed, List.of());
+            if (!statement.parameterTypes().isEmpty()) {
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_PARAMETER,
+                        "there is no parameter $" + statement.parameterTypes().size());
+            }
+            Portal portal = new Portal(statement, List.of(), executor.createScriptFormat(statement));
+            try {
+                runPortal(portal, maxRowCount, mode);
+                return;
+            } catch (ChangedResultTypeException e) {
+                boolean isQuery = parsed.statement() instanceof Statement.Select
+                        || parsed.statement() instanceof Statement.CopyTo;
+                if (!isQuery || transaction.getQueryCatalog().version() == catalogVersion) {
+                    throw e;
+                }
+            } finally {
+                portal.close();
+            }
+        }
+    }
+
+    /** Parses and validates one statement. A type of {@link DataType#UNKNOWN}, or a missing one, is inferred. */
+    public PreparedStatement prepareStatement(String sql, List<DataType> declaredTypes) {
+        List<ParsedStatement> statements = parseScript(sql);
+        if (statements.size() > 1) {
+            throw new LivemirrorException(
+                    SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        return statements.isEmpty()
+                ? new PreparedStatement(null, declaredTypes, declaredTypes, null)
+                : prepareParsed(statements.getFirst(), declaredTypes);
+    }
+
+    /** Parses a parameter in text format. The name in an OID alias is resolved as a cast would resolve it. */
+    public Literal parseParameter(DataType type, String text) {
+        if (!type.kind().isOidAlias()) {
+            return Literals.parseText(type, text, getTimeZone());
+        }
+        StatementContext context = new StatementContext(state, transaction.getQueryCatalog(), List.of());
+        return Constants.evaluateExpression(Coercions.castExplicitly(Literal.ofText(text), type), context);
+    }
+
+    /** Creates a portal. {@code format} is null if the statement returns no rows. */
+    public void bindPortal(
+            String name, PreparedStatement statement, List<Literal> parameters, @Nullable RowFormat format) {
+        if (statement.parsed() != null) {
+            requireUsableTransaction(statement.parsed().statement());
+        }
+        transaction.startIfNone();
+        state.objects.putPortal(name, new Portal(statement, parameters, format));
+    }
+
+    /** Starts or continues a portal, and suspends it after {@code maxRowCount} rows. */
+    public void executePortal(String name, long maxRowCount) {
+        runPortal(state.objects.getPortal(name), maxRowCount, new StatementExecutor.Mode(false, false, false));
+    }
+
+    /** Commits the implicit transaction, if there is one. */
+    public void synchronize() {
+        if (transaction.getStatus() == Transaction.Status.IMPLICIT) {
+            transaction.commit();
+        }
+    }
+
+    public void handleError() {
+        transaction.handleError();
+    }
+
+    @Override
+    public void close() {
+        transaction.rollBack();
+        state.objects.closePortals(_ -> true);
+        state.objects.closeStatements();
+        state.memory.finishRequest();
+        state.service.registry.removeSession(state.activity);
+    }
+
+    private List<ParsedStatement> parseScript(String sql) {
+        state.memory.reservePlanning(sql);
+        return SqlParser.parseScript(sql);
+    }
+
+    private PreparedStatement prepareParsed(ParsedStatement parsed, List<DataType> declaredTypes) {
+        requireUsableTransaction(parsed.statement());
+        return executor.describeStatement(parsed, declaredTypes);
+    }
+
+    private void runPortal(Portal portal, long maxRowCount, StatementExecutor.Mode mode) {
+        ParsedStatement parsed = portal.statement.parsed();
+        if (parsed == null) {
+            state.receiver.onEmptyQuery();
+            return;
+        }
+        requireUsableTransaction(parsed.statement());
+        state.activity.startStatement(formatPublicText(parsed), state.settings.getValue(Settings.STATEMENT_TIMEOUT));
+        try {
+            Runnable execution = () -> executor.runPortal(portal, parsed, maxRowCount, mode);
+            if (QueryRunner.findSelect(parsed.statement()) != null
+                    || parsed.statement() instanceof SessionStatement.Execute) {
+                state.service.getMetrics().measureQuery(state.activity, execution);
+            } else {
+                execution.run();
+            }
+        } finally {
+            state.activity.finishStatement();
+        }
+    }
+
+    private void requireUsableTransaction(Statement statement) {
+        boolean endsFailure = statement instanceof SessionStatement.Commit
+                || statement instanceof SessionStatement.Rollback
+                || statement instanceof SessionStatement.RollbackToSavepoint;
+        if (transaction.getStatus() == Transaction.Status.FAILED && !endsFailure) {
+            throw new LivemirrorException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+        transaction.startIfNone();
+    }
+
+    /** Returns the text for system tables, which never show a statement that can contain a password. */
+    private static String formatPublicText(ParsedStatement parsed) {
+        return switch (parsed.statement()) {
+            case DefinitionStatement.CreateSource create -> "CREATE SOURCE " + create.name();
+            case DefinitionStatement.SetSourceConnection alter -> "ALTER SOURCE " + alter.name() + " CONNECTION";
+            case DefinitionStatement.CreateRole create -> "CREATE ROLE " + create.name();
+            case DefinitionStatement.AlterRole alter -> "ALTER ROLE " + alter.name();
+            default -> parsed.text();
+        };
+    }
+}

@@ -1,0 +1,145 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.query.QueryResult;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.time.Clock;
+import io.livemirror.system.SessionStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a session that other threads use: what it is running, its timeout and its cancellation. */
+public final class SessionActivity {
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+    private static final int MAX_REPORTED_TEXT_LENGTH = 4096;
+
+    private final int processId;
+    private final int secretKey;
+    private final String roleName;
+    private final String clientAddress;
+    private final Runnable terminator;
+    private final Clock clock;
+    private final long connectedMicros;
+    private volatile long deadlineNanos = NO_DEADLINE;
+    private boolean isRunning;
+    private boolean isInTransaction;
+    private String applicationName = "";
+    private String statementText = "";
+    private long startMicros;
+    private long startNanos;
+    private @Nullable Long snapshotMicros;
+    private @Nullable QueryResult query;
+    private @Nullable LivemirrorException cancellation;
+
+    SessionActivity(
+            int processId, int secretKey, String roleName, String clientAddress, Runnable terminator, Clock clock) {
+        this.processId = processId;
+        this.secretKey = secretKey;
+        this.roleName = roleName;
+        this.clientAddress = clientAddress;
+        this.terminator = terminator;
+        this.clock = clock;
+        this.connectedMicros = clock.getWallMicros();
+        this.startMicros = connectedMicros;
+    }
+
+    public int getProcessId() {
+        return processId;
+    }
+
+    public int getSecretKey() {
+        return secretKey;
+    }
+
+    /** Returns how long the current statement has run, or 0 if there is none. */
+    public synchronized long getRunningNanos() {
+        return isRunning ? clock.getMonotonicNanos() - startNanos : 0;
+    }
+
+    /** Makes the running statement fail with {@code cause}. Does nothing between statements. */
+    public synchronized void cancelStatement(LivemirrorException cause) {
+        if (isRunning && cancellation == null) {
+            cancellation = cause;
+            if (query != null) {
+                query.cancel(cause);
+            }
+        }
+    }
+
+    String getRoleName() {
+        return roleName;
+    }
+
+    void terminateSession() {
+        terminator.run();
+    }
+
+    synchronized void startStatement(String text, long timeoutMicros) {
+        isRunning = true;
+        statementText = text;
+        startMicros = clock.getWallMicros();
+        startNanos = clock.getMonotonicNanos();
+        snapshotMicros = null;
+        deadlineNanos = timeoutMicros == 0 ? NO_DEADLINE : startNanos + timeoutMicros * 1000;
+    }
+
+    synchronized void finishStatement() {
+        isRunning = false;
+        deadlineNanos = NO_DEADLINE;
+        query = null;
+        cancellation = null;
+    }
+
+    synchronized void setIdleState(boolean inTransaction, String currentApplicationName) {
+        isInTransaction = inTransaction;
+        applicationName = currentApplicationName;
+    }
+
+    synchronized long getStartMicros() {
+        return startMicros;
+    }
+
+    synchronized void setSnapshot(long timestampMicros) {
+        snapshotMicros = timestampMicros;
+    }
+
+    /** Makes {@code result} the query that a cancellation stops, and fails if one has already arrived. */
+    synchronized void attachQuery(QueryResult result) {
+        if (cancellation != null) {
+            throw cancellation;
+        }
+        query = result;
+    }
+
+    void enforceTimeout(long nowNanos) {
+        if (nowNanos >= deadlineNanos) {
+            synchronized (this) {
+                if (nowNanos >= deadlineNanos) {
+                    cancelStatement(new LivemirrorException(
+                            SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+                    deadlineNanos = NO_DEADLINE;
+                }
+            }
+        }
+    }
+
+    synchronized SessionStatus getStatus() {
+        return new SessionStatus(
+                processId,
+                roleName,
+                truncateText(applicationName),
+                clientAddress,
+                isRunning ? SessionStatus.ACTIVE : isInTransaction ? "idle in transaction" : "idle",
+                truncateText(statementText),
+                connectedMicros,
+                startMicros,
+                getRunningNanos() / 1000,
+                snapshotMicros);
+    }
+
+    private static String truncateText(String text) {
+        if (text.length() <= MAX_REPORTED_TEXT_LENGTH) {
+            return text;
+        }
+        return text.substring(0, text.offsetByCodePoints(MAX_REPORTED_TEXT_LENGTH, -1));
+    }
+}

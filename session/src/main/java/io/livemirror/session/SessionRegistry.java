@@ -1,0 +1,77 @@
+package io.livemirror.session;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.time.Clock;
+import io.livemirror.system.LocalSessions;
+import io.livemirror.system.SessionSignal;
+import io.livemirror.system.SessionStatus;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The open sessions of this node. A process id starts with the node's id, so any node can route a cancellation. */
+final class SessionRegistry implements LocalSessions {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Map<Integer, SessionActivity> sessions = new ConcurrentHashMap<>();
+    private final int nodeId;
+    private final Clock clock;
+    private int lastSequence;
+
+    SessionRegistry(int nodeId, Clock clock) {
+        this.nodeId = nodeId;
+        this.clock = clock;
+    }
+
+    synchronized SessionActivity registerSession(String roleName, String clientAddress, Runnable terminator) {
+        int processId;
+        do {
+            lastSequence = (lastSequence + 1) % SessionStatus.PROCESS_IDS_PER_NODE;
+            processId = nodeId * SessionStatus.PROCESS_IDS_PER_NODE + lastSequence;
+        } while (sessions.containsKey(processId));
+        SessionActivity activity =
+                new SessionActivity(processId, RANDOM.nextInt(), roleName, clientAddress, terminator, clock);
+        sessions.put(processId, activity);
+        return activity;
+    }
+
+    void removeSession(SessionActivity activity) {
+        sessions.remove(activity.getProcessId(), activity);
+    }
+
+    /** One periodic pass costs less than a timer per statement, each of which would wake the timer's thread. */
+    void enforceTimeouts() {
+        long nowNanos = clock.getMonotonicNanos();
+        sessions.values().forEach(activity -> activity.enforceTimeout(nowNanos));
+    }
+
+    @Override
+    public int getSessionCount() {
+        return sessions.size();
+    }
+
+    @Override
+    public List<SessionStatus> listSessions() {
+        return sessions.values().stream().map(SessionActivity::getStatus).toList();
+    }
+
+    @Override
+    public SessionSignal.Result applySignal(SessionSignal signal) {
+        SessionActivity activity = sessions.get(signal.processId());
+        if (activity == null) {
+            return SessionSignal.Result.NOT_FOUND;
+        }
+        if ((signal.secretKey() != null && signal.secretKey() != activity.getSecretKey())
+                || (signal.roleName() != null && !signal.roleName().equals(activity.getRoleName()))) {
+            return SessionSignal.Result.DENIED;
+        }
+        if (signal.terminatesSession()) {
+            activity.terminateSession();
+        }
+        activity.cancelStatement(
+                new LivemirrorException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+        return SessionSignal.Result.DELIVERED;
+    }
+}

@@ -1,0 +1,164 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.definition.setting.SessionSettings;
+import io.livemirror.definition.setting.Setting;
+import io.livemirror.definition.setting.Settings;
+import java.time.ZoneId;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one session share: its role, settings, transaction, named objects and client. */
+final class SessionState {
+    private static final String NO_ROLE = "none";
+
+    final SqlService service;
+    final SessionActivity activity;
+    final ResultReceiver receiver;
+    final SessionSettings settings = new SessionSettings();
+    final SessionMemory memory;
+    final SessionObjects objects;
+    final Transaction transaction;
+
+    private final int sessionRoleId;
+    private String snapshotText = "";
+
+    SessionState(
+            SqlService service,
+            RoleDefinition role,
+            Map<String, String> initialSettings,
+            SessionActivity activity,
+            ResultReceiver receiver) {
+        this.service = service;
+        this.activity = activity;
+        this.receiver = receiver;
+        this.sessionRoleId = role.id();
+        this.memory = new SessionMemory(service.memoryPool);
+        this.objects = new SessionObjects(memory);
+        this.transaction = new Transaction(service, settings, objects, this::sendWarning);
+        role.settings().forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
+        initialSettings.forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
+        getCurrentRole();
+    }
+
+    ZoneId getTimeZone() {
+        return settings.getValue(Settings.TIME_ZONE).zone();
+    }
+
+    SearchPath getSearchPath() {
+        String roleName = settings.getValue(Settings.ROLE);
+        return SearchPath.fromSetting(
+                settings.getValue(Settings.SEARCH_PATH), roleName.equals(NO_ROLE) ? activity.getRoleName() : roleName);
+    }
+
+    /** Returns the role whose rights apply. They are read anew each time, so a REVOKE affects open sessions. */
+    RoleDefinition getCurrentRole() {
+        return resolveRole(settings.getValue(Settings.ROLE));
+    }
+
+    /** Returns the setting's value as SHOW prints it, or null if there is no such setting. */
+    @Nullable
+    String findSettingText(String name) {
+        Setting<?> setting = Settings.findSetting(name);
+        return setting == null || !settings.isDefined(setting) ? null : formatSetting(setting);
+    }
+
+    String formatSetting(Setting<?> setting) {
+        if (setting.equals(Settings.TRANSACTION_ISOLATION)) {
+            return transaction.getIsolationLevel();
+        } else if (setting.equals(Settings.TRANSACTION_READ_ONLY)) {
+            return transaction.isReadOnly() ? "on" : "off";
+        } else if (setting.equals(Settings.SNAPSHOT_TIMESTAMP)) {
+            return snapshotText;
+        } else if (setting.equals(Settings.SESSION_AUTHORIZATION)) {
+            return activity.getRoleName();
+        } else if (setting.equals(Settings.IS_SUPERUSER)) {
+            RoleDefinition role = findRole(getRoleCatalog(), settings.getValue(Settings.ROLE));
+            return role != null && role.administrator() ? "on" : "off";
+        }
+        return settings.formatValue(setting);
+    }
+
+    /** Changes a setting, or resets it if {@code text} is null. */
+    void changeSetting(String name, @Nullable String text, boolean isLocal) {
+        Setting<?> setting = Settings.getSetting(name);
+        if (setting.equals(Settings.TRANSACTION_ISOLATION)) {
+            transaction.setIsolationLevel(
+                    text == null
+                            ? settings.getValue(Settings.DEFAULT_TRANSACTION_ISOLATION)
+                            : setting.normalizeValue(text, getTimeZone()));
+        } else if (setting.equals(Settings.TRANSACTION_READ_ONLY)) {
+            transaction.setReadOnly(text != null && Settings.TRANSACTION_READ_ONLY.parseValue(text, getTimeZone()));
+        } else if (setting.equals(Settings.SESSION_AUTHORIZATION)) {
+            if (text != null && !text.equals(activity.getRoleName())) {
+                throw LivemirrorException.createUnsupported("SET SESSION AUTHORIZATION to another role (use SET ROLE)");
+            }
+            settings.setValue(Settings.ROLE, NO_ROLE, isLocal);
+        } else {
+            if (setting.equals(Settings.ROLE) && text != null) {
+                resolveRole(text);
+            }
+            settings.setValue(setting, text, isLocal);
+        }
+    }
+
+    /** Tells the client the snapshot of the rows that follow, if they have one. */
+    void reportSnapshot(OptionalLong snapshotMicros, boolean includesNotice) {
+        if (snapshotMicros.isPresent()) {
+            snapshotText = Settings.formatSnapshotTimestamp(snapshotMicros.getAsLong());
+            activity.setSnapshot(snapshotMicros.getAsLong());
+            if (includesNotice) {
+                sendNotice("snapshot_timestamp=" + snapshotText);
+            }
+            receiver.onSnapshot(snapshotMicros.getAsLong(), snapshotText);
+        }
+    }
+
+    void sendNotice(String message) {
+        String minimum = settings.getValue(Settings.CLIENT_MIN_MESSAGES);
+        if (!minimum.equals("warning") && !minimum.equals("error")) {
+            receiver.onNotice(new Notice(Notice.Severity.NOTICE, "00000", message));
+        }
+    }
+
+    void sendWarning(SqlState state, String message) {
+        if (!settings.getValue(Settings.CLIENT_MIN_MESSAGES).equals("error")) {
+            receiver.onNotice(new Notice(Notice.Severity.WARNING, state.getCode(), message));
+        }
+    }
+
+    /** Only a superuser's rights come from its uncommitted catalog, in which any other role could outlast a REVOKE. */
+    private Catalog getRoleCatalog() {
+        Catalog committed = service.environment.catalogService().getCatalog();
+        RoleDefinition sessionRole = committed.roles().get(sessionRoleId);
+        return sessionRole != null && sessionRole.administrator() ? transaction.getNewestCatalog() : committed;
+    }
+
+    private @Nullable RoleDefinition findRole(Catalog catalog, String roleName) {
+        return roleName.equals(NO_ROLE) ? catalog.roles().get(sessionRoleId) : catalog.findRole(roleName);
+    }
+
+    private RoleDefinition resolveRole(String roleName) {
+        Catalog catalog = getRoleCatalog();
+        RoleDefinition sessionRole = catalog.roles().get(sessionRoleId);
+        if (sessionRole == null) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"" + activity.getRoleName() + "\" was dropped");
+        }
+        RoleDefinition role = findRole(catalog, roleName);
+        if (role == null) {
+            throw new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + roleName + "\" does not exist");
+        }
+        if (role.id() != sessionRoleId && !sessionRole.administrator()) {
+            throw new LivemirrorException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + roleName + "\"");
+        }
+        return role;
+    }
+}

@@ -1,0 +1,132 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.HeapShare;
+import io.livemirror.definition.ddl.SourceStatements;
+import io.livemirror.definition.relation.MetadataCache;
+import io.livemirror.definition.security.ScramVerifier;
+import io.livemirror.sql.planner.CachingQueryPlanner;
+import io.livemirror.sql.planner.QueryPlanner;
+import io.livemirror.system.ClusterStatistics;
+import io.livemirror.system.NodeReporter;
+import io.livemirror.system.SessionSignal;
+import io.livemirror.system.SqlEnvironment;
+import io.livemirror.system.StatusExchange;
+import io.livemirror.system.SystemTables;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node's SQL front end, which the wire protocol server and the HTTP console share. Thread-safe. */
+public final class SqlService implements AutoCloseable {
+    private static final long TIMEOUT_CHECK_PERIOD_MILLIS = 10;
+
+    final SqlEnvironment environment;
+    final QueryPlanner planner = new CachingQueryPlanner();
+    final MetadataCache metadataCache = new MetadataCache();
+    final SessionMemory.Pool memoryPool = new SessionMemory.Pool(HeapShare.SQL_SESSIONS.getBytes());
+    final SessionRegistry registry;
+    final SourceStatements sourceStatements;
+    final StatusExchange statusExchange;
+    final SystemTables systemTables;
+    final ClusterStatistics statistics;
+
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("sql-timeouts").daemon().factory());
+    private final Future<?> timeoutTask;
+    private final QueryMetrics metrics = new QueryMetrics();
+
+    public SqlService(SqlEnvironment environment) {
+        this.environment = environment;
+        registry = new SessionRegistry(environment.transport().getLocalNodeId(), environment.clock());
+        sourceStatements = new SourceStatements(environment.connector(), environment.watermarks());
+        NodeReporter reporter = new NodeReporter(environment, registry);
+        statusExchange = new StatusExchange(environment.transport(), environment.catalogService(), reporter);
+        systemTables = new SystemTables(statusExchange, environment.resources());
+        statistics = new ClusterStatistics(statusExchange, environment.clock());
+        timeoutTask = timer.scheduleWithFixedDelay(
+                registry::enforceTimeouts,
+                TIMEOUT_CHECK_PERIOD_MILLIS,
+                TIMEOUT_CHECK_PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    public QueryMetrics getMetrics() {
+        return metrics;
+    }
+
+    public int getSessionCount() {
+        return registry.getSessionCount();
+    }
+
+    /** Returns the role, or null if the newest catalog has none with this name. */
+    public @Nullable RoleDefinition findRole(String roleName) {
+        RoleDefinition role = environment.catalogService().getCatalog().findRole(roleName);
+        return role != null ? role : environment.catalogService().refresh().findRole(roleName);
+    }
+
+    /** Checks a clear-text password, for a listener that does not speak SCRAM. */
+    public boolean verifyPassword(String roleName, String password) {
+        RoleDefinition role = findRole(roleName);
+        return ScramVerifier.forRole(roleName, role).matchesPassword(password) && role != null && role.canLogin();
+    }
+
+    /**
+     * Opens a session for a role that the caller has authenticated. One thread at a time may use it.
+     *
+     * @param settings the initial values of settings, which override the role's
+     * @param terminator ends the client's connection without blocking, for {@code pg_terminate_backend}
+     */
+    public Session openSession(
+            String roleName,
+            Map<String, String> settings,
+            String clientAddress,
+            ResultReceiver receiver,
+            Runnable terminator) {
+        RoleDefinition role = findRole(roleName);
+        if (role == null || !role.canLogin()) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"%s\" %s"
+                            .formatted(roleName, role == null ? "does not exist" : "is not permitted to log in"));
+        }
+        SessionActivity activity = registry.registerSession(roleName, clientAddress, terminator);
+        try {
+            return new Session(new SessionState(this, role, settings, activity, receiver));
+        } catch (RuntimeException exception) {
+            registry.removeSession(activity);
+            throw exception;
+        }
+    }
+
+    /**
+     * Runs a script in a new session of an authenticated role, and returns one result per statement.
+     *
+     * @param maxRowCount the rows to keep of each result; its query stops there
+     * @throws LivemirrorException the error of the first statement that fails
+     */
+    public List<TextResult> runScript(String roleName, Map<String, String> settings, String script, int maxRowCount) {
+        TextResultCollector collector = new TextResultCollector(maxRowCount);
+        try (Session session = openSession(roleName, settings, "", collector, () -> {})) {
+            session.executeScript(script, maxRowCount + 1L);
+        }
+        return collector.getResults();
+    }
+
+    /** Cancels the statement of a session on any node, if {@code secretKey} is that session's. */
+    public void cancelStatement(int processId, int secretKey) {
+        statusExchange.sendSignal(new SessionSignal(processId, secretKey, null, false));
+    }
+
+    @Override
+    public void close() {
+        timeoutTask.cancel(false);
+        timer.shutdownNow();
+    }
+}

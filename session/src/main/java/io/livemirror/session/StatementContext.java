@@ -1,0 +1,190 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.definition.relation.MetadataCache;
+import io.livemirror.definition.security.Privileges;
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.pgcatalog.CatalogSession;
+import io.livemirror.sql.pgcatalog.DatabaseMetadata;
+import io.livemirror.sql.pgcatalog.ObjectNames;
+import io.livemirror.sql.pgcatalog.PgCatalog;
+import io.livemirror.sql.pgcatalog.RelationMetadata;
+import io.livemirror.system.SessionSignal;
+import io.livemirror.system.SystemTables;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The session as one statement's expressions and virtual tables see it. It keeps the values of the statement's start. */
+final class StatementContext implements EvaluationContext, CatalogSession {
+    private final SessionState state;
+    private final Catalog catalog;
+    private final List<Literal> parameters;
+    private final RoleDefinition role;
+    private final ZoneId timeZone;
+    private final long transactionMicros;
+    private final long statementMicros;
+    private final Map<String, RoleDefinition> rolesByName = new ConcurrentHashMap<>();
+    private volatile @Nullable DatabaseMetadata metadata;
+
+    StatementContext(SessionState state, Catalog catalog, List<Literal> parameters) {
+        this.state = state;
+        this.catalog = catalog;
+        this.parameters = parameters;
+        this.role = state.getCurrentRole();
+        this.timeZone = state.getTimeZone();
+        this.transactionMicros = state.transaction.getStartMicros();
+        this.statementMicros = state.activity.getStartMicros();
+    }
+
+    List<Batch> readVirtualTable(String qualifiedName) {
+        return SystemTables.hasTable(qualifiedName)
+                ? state.service.systemTables.readTable(qualifiedName, catalog, role)
+                : PgCatalog.readRelation(qualifiedName, this);
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return timeZone;
+    }
+
+    @Override
+    public long getTransactionTimestampMicros() {
+        return transactionMicros;
+    }
+
+    @Override
+    public long getStatementTimestampMicros() {
+        return statementMicros;
+    }
+
+    @Override
+    public Literal getParameter(int index) {
+        return parameters.get(index);
+    }
+
+    @Override
+    public @Nullable String findSetting(String name) {
+        return state.findSettingText(name);
+    }
+
+    @Override
+    public long resolveObjectOid(TypeKind kind, String name) {
+        return new ObjectNames(this).resolveOid(kind, name);
+    }
+
+    @Override
+    public @Nullable String findObjectName(TypeKind kind, long oid) {
+        return new ObjectNames(this).findName(kind, oid);
+    }
+
+    @Override
+    public <T> T getService(Class<T> serviceClass) {
+        return serviceClass.cast(this);
+    }
+
+    @Override
+    public DatabaseMetadata getMetadata() {
+        DatabaseMetadata current = metadata;
+        if (current == null) {
+            current = state.service.metadataCache.getMetadata(catalog);
+            metadata = current;
+        }
+        return current;
+    }
+
+    @Override
+    public String getCurrentRoleName() {
+        return role.name();
+    }
+
+    @Override
+    public String getSessionRoleName() {
+        return state.activity.getRoleName();
+    }
+
+    @Override
+    public int getProcessId() {
+        return state.activity.getProcessId();
+    }
+
+    @Override
+    public List<String> listSearchSchemas() {
+        return state.getSearchPath().listExistingSchemas(catalog);
+    }
+
+    @Override
+    public List<SettingStatus> listSettings() {
+        return Settings.listSettings().stream()
+                .map(setting -> new SettingStatus(
+                        setting.getName(),
+                        state.formatSetting(setting),
+                        setting.formatDefault(),
+                        setting.getTypeName(),
+                        setting.isReadOnly(),
+                        setting.getDescription()))
+                .toList();
+    }
+
+    @Override
+    public String changeSetting(String name, @Nullable String value, boolean isLocal) {
+        state.changeSetting(name, value, isLocal);
+        return Objects.requireNonNull(state.findSettingText(name));
+    }
+
+    @Override
+    public boolean canSelect(String roleName, RelationMetadata relation, @Nullable String columnName) {
+        int relationId = MetadataCache.getObjectId(relation.oid());
+        RoleDefinition reader =
+                roleName.equals(role.name()) ? role : rolesByName.computeIfAbsent(roleName, catalog::findRole);
+        if (relationId == 0 || reader == null) {
+            return reader != null;
+        }
+        TableDefinition table = catalog.tables().get(relationId);
+        if (table == null || columnName == null) {
+            return Privileges.canSelectRelation(reader, relationId);
+        }
+        int columnId = table.schema()
+                .columns()
+                .get(table.schema().findColumnIndex(columnName))
+                .id();
+        return Privileges.canSelectColumn(reader, relationId, columnId);
+    }
+
+    @Override
+    public long estimateRowCount(RelationMetadata relation) {
+        return state.service
+                .statistics
+                .getStatistics(MetadataCache.getObjectId(relation.oid()))
+                .rowCount();
+    }
+
+    @Override
+    public long estimateByteCount(RelationMetadata relation) {
+        return state.service.statistics.getFileBytes(MetadataCache.getObjectId(relation.oid()));
+    }
+
+    @Override
+    public boolean signalSession(int processId, boolean terminatesSession) {
+        SessionSignal signal =
+                new SessionSignal(processId, null, role.administrator() ? null : role.name(), terminatesSession);
+        SessionSignal.Result result = state.service.statusExchange.sendSignal(signal);
+        if (result == SessionSignal.Result.DENIED) {
+            throw new LivemirrorException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied: only a superuser can signal another role's session");
+        }
+        return result == SessionSignal.Result.DELIVERED;
+    }
+}

@@ -1,0 +1,270 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.definition.ddl.CatalogChange;
+import io.livemirror.definition.ddl.DefinitionCompiler;
+import io.livemirror.definition.relation.Constants;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.ast.DefinitionStatement;
+import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.SessionStatement;
+import io.livemirror.sql.ast.SessionStatement.DeclareCursor;
+import io.livemirror.sql.ast.SessionStatement.Execute;
+import io.livemirror.sql.ast.SessionStatement.Fetch;
+import io.livemirror.sql.ast.SessionStatement.Prepare;
+import io.livemirror.sql.ast.SessionStatement.ShowSetting;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.binder.ConstantBinder;
+import io.livemirror.sql.planner.PlannedQuery;
+import io.livemirror.sql.relation.Relation.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Describes and runs each kind of statement. */
+final class StatementExecutor {
+    /**
+     * How a statement was submitted.
+     *
+     * @param isScript whether it came in a simple query, whose results describe themselves
+     * @param isInScriptBlock whether that script has several statements, which makes it a transaction block
+     * @param endsScript whether it is the last of them, whose completion must follow the commit
+     */
+    record Mode(boolean isScript, boolean isInScriptBlock, boolean endsScript) {}
+
+    private static final List<Column> EXPLAIN_COLUMNS = List.of(new Column("QUERY PLAN", DataType.TEXT));
+
+    private final SessionState state;
+    private final QueryRunner queries;
+    private final SessionCommands commands;
+
+    StatementExecutor(SessionState state) {
+        this.state = state;
+        this.queries = new QueryRunner(state);
+        this.commands = new SessionCommands(state);
+    }
+
+    PreparedStatement describeStatement(ParsedStatement parsed, List<DataType> declaredTypes) {
+        Statement.Select select = QueryRunner.findSelect(parsed.statement());
+        PlannedQuery query = select == null
+                ? null
+                : queries.planQuery(parsed.text(), select, declaredTypes).query();
+        List<Column> columns = switch (parsed.statement()) {
+            case Statement.Select _ -> Objects.requireNonNull(query).columns();
+            case Statement.Explain _ -> EXPLAIN_COLUMNS;
+            case ShowSetting show -> SessionCommands.describeShow(show);
+            case Execute execute -> state.objects.getStatement(execute.name()).columns();
+            case Fetch fetch when !fetch.isMove() -> getCursor(fetch).statement.columns();
+            default -> null;
+        };
+        List<DataType> parameterTypes = new ArrayList<>(query == null ? List.of() : query.parameterTypes());
+        declaredTypes.stream().skip(parameterTypes.size()).forEach(parameterTypes::add);
+        parameterTypes.replaceAll(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
+        return new PreparedStatement(parsed, declaredTypes, parameterTypes, columns);
+    }
+
+    /** Returns the format of a script's statement: text, unless it fetches from a BINARY cursor. */
+    @Nullable
+    RowFormat createScriptFormat(PreparedStatement statement) {
+        if (statement.columns() == null) {
+            return null;
+        }
+        return Objects.requireNonNull(statement.parsed()).statement() instanceof Fetch fetch
+                ? getCursor(fetch).format
+                : RowFormat.of(statement.columns(), false, state.getTimeZone());
+    }
+
+    void runPortal(Portal portal, ParsedStatement parsed, long maxRowCount, Mode mode) {
+        RowFormat format = portal.format;
+        if (format == null) {
+            if (portal.hasStarted) {
+                throw createUnrunnable();
+            }
+            portal.hasStarted = true;
+            String commandTag = runCommand(portal, parsed.statement(), mode);
+            if (mode.endsScript() && !state.transaction.isExplicit()) {
+                state.transaction.commitDefinitions();
+            }
+            state.receiver.onCompletion(commandTag);
+            return;
+        }
+        boolean isFirstExecution = !portal.hasStarted;
+        RowSource rows = openPortal(portal);
+        state.reportSnapshot(rows.getSnapshotMicros(), isFirstExecution);
+        if (mode.isScript()) {
+            state.receiver.onRowDescription(format);
+        }
+        RowFormat currentFormat = new RowFormat(format.columns(), format.isBinary(), state.getTimeZone());
+        long rowCount = transferRows(rows, maxRowCount, batch -> state.receiver.onRows(currentFormat, batch));
+        if (rowCount == maxRowCount) {
+            state.receiver.onSuspension();
+            return;
+        }
+        state.receiver.onCompletion(
+                switch (parsed.statement()) {
+                    case Statement.Explain _ -> "EXPLAIN";
+                    case ShowSetting _ -> "SHOW";
+                    case Fetch _ -> "FETCH " + rowCount;
+                    default -> "SELECT " + rowCount;
+                });
+    }
+
+    private RowSource openPortal(Portal portal) {
+        if (!portal.hasStarted) {
+            portal.hasStarted = true;
+            portal.rows = openRows(portal.statement, portal.parameters);
+        }
+        if (portal.rows == null || portal.rows.hasFailed()) {
+            throw createUnrunnable();
+        }
+        return portal.rows;
+    }
+
+    private RowSource openRows(PreparedStatement statement, List<Literal> parameters) {
+        return switch (Objects.requireNonNull(statement.parsed()).statement()) {
+            case Statement.Select _ -> queries.startQuery(statement, parameters, statement.columns());
+            case Statement.Explain explain -> queries.explainQuery(statement, parameters, explain.analyze());
+            case ShowSetting show -> commands.showSettings(show);
+            case Fetch fetch -> {
+                Portal cursor = getCursor(fetch);
+                QueryRunner.requireSameTypes(statement.columns(), cursor.statement.columns());
+                yield openPortal(cursor).limitRows(fetch.rowCount());
+            }
+            case Execute execute -> {
+                PreparedStatement target = state.objects.getStatement(execute.name());
+                QueryRunner.requireSameTypes(statement.columns(), target.columns());
+                yield openRows(target, evaluateArguments(execute, target));
+            }
+            default -> throw createUnrunnable();
+        };
+    }
+
+    private String runCommand(Portal portal, Statement statement, Mode mode) {
+        boolean isInBlock = mode.isInScriptBlock() || state.transaction.isExplicit();
+        return switch (statement) {
+            case Statement.CopyTo copy -> runCopy(portal, copy);
+            case DefinitionStatement definition -> runDefinition(definition);
+            case DeclareCursor declare -> declareCursor(portal, declare, isInBlock);
+            case Fetch move -> "MOVE " + transferRows(openPortal(getCursor(move)), move.rowCount(), _ -> {});
+            case Prepare prepare -> {
+                String text = Objects.requireNonNull(portal.statement.parsed()).text();
+                List<DataType> types = prepare.parameterTypes().stream()
+                        .map(ConstantBinder::resolveType)
+                        .toList();
+                state.objects.putStatement(
+                        prepare.name(), describeStatement(new ParsedStatement(prepare.select(), text), types));
+                yield "PREPARE";
+            }
+            case Execute execute ->
+                throw LivemirrorException.createUnsupported(
+                        "EXECUTE of statement \"" + execute.name() + "\", which is not a query,");
+            case SessionStatement command -> commands.runCommand(command, isInBlock);
+            case Statement.Select _, Statement.Explain _ -> throw createUnrunnable();
+        };
+    }
+
+    private String runDefinition(DefinitionStatement statement) {
+        if (state.transaction.isReadOnly()) {
+            throw new LivemirrorException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change definitions in a read-only transaction");
+        }
+        Catalog catalog = state.transaction.prepareDefinition();
+        CatalogChange change = new DefinitionCompiler(state.service.sourceStatements)
+                .compileStatement(
+                        statement,
+                        catalog,
+                        state.getCurrentRole(),
+                        state.getSearchPath(),
+                        new StatementContext(state, catalog, List.of()));
+        state.transaction.addDefinition(change, state::sendNotice);
+        return change.commandTag();
+    }
+
+    private String runCopy(Portal portal, Statement.CopyTo copy) {
+        List<Column> columns = queries.describeSelect(portal.statement);
+        CopyEncoder encoder = new CopyEncoder(
+                CopyOptions.parse(copy.options(), columns), columns, state.getTimeZone(), state.receiver);
+        try (RowSource rows = queries.startQuery(portal.statement, portal.parameters, columns)) {
+            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            encoder.writeHeader();
+            long rowCount = transferRows(rows, Long.MAX_VALUE, encoder::writeRows);
+            encoder.writeTrailer();
+            return "COPY " + rowCount;
+        }
+    }
+
+    /** Starts the query at once, so that the cursor reads the snapshot of its DECLARE. */
+    private String declareCursor(Portal declaration, DeclareCursor declare, boolean isInBlock) {
+        if (!isInBlock && !declare.withHold()) {
+            throw new LivemirrorException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
+        }
+        ParsedStatement select = new ParsedStatement(
+                declare.select(),
+                Objects.requireNonNull(declaration.statement.parsed()).text());
+        PreparedStatement statement = describeStatement(select, declaration.statement.declaredTypes());
+        RowFormat format =
+                RowFormat.of(Objects.requireNonNull(statement.columns()), declare.binary(), state.getTimeZone());
+        Portal cursor = new Portal(statement, declaration.parameters, format);
+        cursor.isHeld = declare.withHold();
+        state.objects.putPortal(declare.name(), cursor);
+        state.reportSnapshot(openPortal(cursor).getSnapshotMicros(), true);
+        return "DECLARE CURSOR";
+    }
+
+    private Portal getCursor(Fetch fetch) {
+        Portal cursor = state.objects.getPortal(fetch.cursorName());
+        if (cursor.statement.parsed() == null || !(cursor.statement.parsed().statement() instanceof Statement.Select)) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_CURSOR_STATE, "portal \"" + fetch.cursorName() + "\" is not a query");
+        }
+        return cursor;
+    }
+
+    private List<Literal> evaluateArguments(Execute execute, PreparedStatement target) {
+        if (target.parsed() == null || !(target.parsed().statement() instanceof Statement.Select)) {
+            throw LivemirrorException.createUnsupported("EXECUTE of a statement that is not a query");
+        }
+        List<DataType> types = target.parameterTypes();
+        if (execute.arguments().size() != types.size()) {
+            throw new LivemirrorException(
+                    SqlState.SYNTAX_ERROR,
+                    "wrong number of parameters for prepared statement \"%s\": expected %d, got %d"
+                            .formatted(
+                                    execute.name(),
+                                    types.size(),
+                                    execute.arguments().size()));
+        }
+        StatementContext context = new StatementContext(state, state.transaction.getQueryCatalog(), List.of());
+        List<Literal> values = new ArrayList<>();
+        for (int index = 0; index < types.size(); index++) {
+            values.add(Constants.evaluateExpression(
+                    ConstantBinder.bindConstant(execute.arguments().get(index), types.get(index)), context));
+        }
+        return values;
+    }
+
+    private static long transferRows(RowSource rows, long maxRowCount, Consumer<Batch> consumer) {
+        long rowCount = 0;
+        while (rowCount < maxRowCount) {
+            Batch batch = rows.readBatch(maxRowCount - rowCount);
+            if (batch == null) {
+                break;
+            }
+            consumer.accept(batch);
+            rowCount += batch.rowCount();
+        }
+        return rowCount;
+    }
+
+    private static LivemirrorException createUnrunnable() {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has finished or failed, and cannot be run");
+    }
+}

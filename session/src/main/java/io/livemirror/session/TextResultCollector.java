@@ -1,0 +1,110 @@
+package io.livemirror.session;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.sql.relation.Relation.Column;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the results of a script in memory. */
+final class TextResultCollector implements ResultReceiver {
+    private static final long MAX_RESULT_BYTES = 64 << 20;
+    private static final int VALUE_OVERHEAD_BYTES = 48;
+
+    private final int maxRowCount;
+    private final List<TextResult> results = new ArrayList<>();
+    private List<Column> columns = List.of();
+    private List<List<@Nullable String>> rows = new ArrayList<>();
+    private List<String> notices = new ArrayList<>();
+    private @Nullable Long snapshotMicros;
+    private boolean isTruncated;
+    private long resultBytes;
+
+    TextResultCollector(int maxRowCount) {
+        this.maxRowCount = maxRowCount;
+    }
+
+    List<TextResult> getResults() {
+        return results;
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+        notices.add(notice.message());
+    }
+
+    @Override
+    public void onSnapshot(long timestampMicros, String timestampText) {
+        snapshotMicros = timestampMicros;
+    }
+
+    @Override
+    public void onRowDescription(RowFormat format) {
+        columns = format.columns();
+    }
+
+    @Override
+    public void onRows(RowFormat format, Batch batch) {
+        RowFormat textFormat = RowFormat.of(columns, false, format.timeZone());
+        int rowCount = Math.min(batch.rowCount(), maxRowCount - rows.size());
+        isTruncated |= rowCount < batch.rowCount();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            List<@Nullable String> row = new ArrayList<>(columns.size());
+            for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+                byte[] value = textFormat.encodeValue(batch, columnIndex, rowIndex);
+                row.add(value == null ? null : new String(value, StandardCharsets.UTF_8));
+                resultBytes += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+            }
+            if (resultBytes > MAX_RESULT_BYTES) {
+                throw new LivemirrorException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the results exceed " + MAX_RESULT_BYTES
+                                + " bytes; use a PostgreSQL client, which streams them");
+            }
+            rows.add(row);
+        }
+    }
+
+    @Override
+    public void onCopyStart(boolean isBinary, int columnCount) {
+        throw createCopyError();
+    }
+
+    @Override
+    public void onCopyData(byte[] data) {
+        throw createCopyError();
+    }
+
+    @Override
+    public void onCopyEnd() {
+        throw createCopyError();
+    }
+
+    @Override
+    public void onCompletion(String commandTag) {
+        List<String> names = columns.stream().map(Column::name).toList();
+        List<String> typeNames =
+                columns.stream().map(column -> column.type().formatName()).toList();
+        results.add(new TextResult(commandTag, names, typeNames, rows, isTruncated, snapshotMicros, notices));
+        columns = List.of();
+        rows = new ArrayList<>();
+        notices = new ArrayList<>();
+        snapshotMicros = null;
+        isTruncated = false;
+    }
+
+    @Override
+    public void onSuspension() {
+        onCompletion("SELECT " + rows.size());
+    }
+
+    @Override
+    public void onEmptyQuery() {}
+
+    private static LivemirrorException createCopyError() {
+        return LivemirrorException.createUnsupported("COPY without a PostgreSQL connection");
+    }
+}

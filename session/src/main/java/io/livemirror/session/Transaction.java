@@ -1,0 +1,245 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.query.TransactionSnapshot;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.ddl.CatalogChange;
+import io.livemirror.definition.setting.SessionSettings;
+import io.livemirror.definition.setting.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's transaction. What it commits or rolls back are settings, portals and DDL.
+ *
+ * <p>The first statement starts an IMPLICIT transaction, which ends with the script or at Sync. BEGIN makes it EXPLICIT.
+ * An error rolls an implicit transaction back and makes an explicit one FAILED.
+ */
+final class Transaction {
+    private static final int MAX_SAVEPOINT_COUNT = 2000;
+
+    enum Status {
+        NONE,
+        IMPLICIT,
+        EXPLICIT,
+        FAILED
+    }
+
+    private record Savepoint(
+            String name,
+            SessionSettings.State settings,
+            long portalSequence,
+            @Nullable PendingDefinitions definitions) {}
+
+    private final SqlService service;
+    private final SessionSettings settings;
+    private final SessionObjects objects;
+    private final BiConsumer<SqlState, String> warnings;
+    /** The first element is the start of the transaction, and has the empty name. */
+    private final List<Savepoint> savepoints = new ArrayList<>();
+
+    private Status status = Status.NONE;
+    private long startMicros;
+    private String isolationLevel = "";
+    private boolean isReadOnly;
+    private boolean hasRunQuery;
+    private @Nullable TransactionSnapshot snapshot;
+    private @Nullable Catalog snapshotCatalog;
+    private @Nullable PendingDefinitions definitions;
+
+    Transaction(
+            SqlService service,
+            SessionSettings settings,
+            SessionObjects objects,
+            BiConsumer<SqlState, String> warnings) {
+        this.service = service;
+        this.settings = settings;
+        this.objects = objects;
+        this.warnings = warnings;
+    }
+
+    Status getStatus() {
+        return status;
+    }
+
+    boolean isExplicit() {
+        return status == Status.EXPLICIT || status == Status.FAILED;
+    }
+
+    long getStartMicros() {
+        return startMicros;
+    }
+
+    String getIsolationLevel() {
+        return isolationLevel;
+    }
+
+    boolean isReadOnly() {
+        return isReadOnly;
+    }
+
+    void setIsolationLevel(String level) {
+        if (hasRunQuery && !level.equals(isolationLevel)) {
+            throw new LivemirrorException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        }
+        isolationLevel = level;
+    }
+
+    void setReadOnly(boolean readOnly) {
+        isReadOnly = readOnly;
+    }
+
+    /** Returns the newest catalog that the session can see, which includes its uncommitted DDL. */
+    Catalog getNewestCatalog() {
+        return definitions != null
+                ? definitions.catalog()
+                : service.environment.catalogService().getCatalog();
+    }
+
+    /** Returns the catalog in which a query's names are resolved. */
+    Catalog getQueryCatalog() {
+        return definitions == null && snapshotCatalog != null ? snapshotCatalog : getNewestCatalog();
+    }
+
+    /** Returns the committed catalog whose sources a query reads. */
+    Catalog getCommittedCatalog() {
+        return snapshotCatalog != null
+                ? snapshotCatalog
+                : service.environment.catalogService().getCatalog();
+    }
+
+    @Nullable
+    PendingDefinitions getDefinitions() {
+        return definitions;
+    }
+
+    /** Records the start of a query, and returns the snapshot that it must share, if any. */
+    @Nullable
+    TransactionSnapshot acquireSnapshot(Catalog committedCatalog, boolean readsMirroredTable) {
+        hasRunQuery = true;
+        // A transaction writes no rows, so one snapshot makes it serializable as well.
+        if (snapshot == null && !isolationLevel.startsWith("read ")) {
+            snapshot = service.environment.gateway().createTransactionSnapshot();
+        }
+        if (snapshot != null && snapshotCatalog == null && readsMirroredTable) {
+            snapshotCatalog = committedCatalog;
+        }
+        return snapshot;
+    }
+
+    void startIfNone() {
+        if (status == Status.NONE) {
+            status = Status.IMPLICIT;
+            startMicros = service.environment.clock().getWallMicros();
+            isolationLevel = settings.getValue(Settings.DEFAULT_TRANSACTION_ISOLATION);
+            isReadOnly = settings.getValue(Settings.DEFAULT_TRANSACTION_READ_ONLY);
+            createSavepoint("");
+        }
+    }
+
+    void makeExplicit() {
+        startIfNone();
+        status = Status.EXPLICIT;
+    }
+
+    /** Loads the newest catalog before the first DDL statement, which must see the DDL of all other nodes. */
+    Catalog prepareDefinition() {
+        return definitions != null
+                ? definitions.catalog()
+                : service.environment.catalogService().refresh();
+    }
+
+    void addDefinition(CatalogChange change, Consumer<String> notices) {
+        PendingDefinitions previous =
+                definitions != null ? definitions : PendingDefinitions.createEmpty(getNewestCatalog());
+        definitions = previous.addChange(change, notices);
+    }
+
+    /** Stores the transaction's DDL as one catalog version. */
+    void commitDefinitions() {
+        PendingDefinitions committed = definitions;
+        definitions = null;
+        if (committed != null) {
+            committed.commit(service, message -> warnings.accept(SqlState.WARNING, message));
+        }
+    }
+
+    void commit() {
+        try {
+            commitDefinitions();
+        } catch (RuntimeException exception) {
+            rollBack();
+            throw exception;
+        }
+        settings.commitTransaction();
+        objects.closePortals(portal -> !portal.isHeld);
+        reset();
+    }
+
+    void rollBack() {
+        if (status != Status.NONE) {
+            restoreSavepoint(0);
+            reset();
+        }
+    }
+
+    void handleError() {
+        if (isExplicit()) {
+            status = Status.FAILED;
+        } else {
+            rollBack();
+        }
+    }
+
+    void createSavepoint(String name) {
+        if (savepoints.size() > MAX_SAVEPOINT_COUNT) {
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
+        }
+        savepoints.add(new Savepoint(name, settings.getState(), objects.allocateSequence(), definitions));
+    }
+
+    void releaseSavepoint(String name) {
+        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+    }
+
+    void rollBackToSavepoint(String name) {
+        restoreSavepoint(findSavepointIndex(name));
+        status = Status.EXPLICIT;
+    }
+
+    private int findSavepointIndex(String name) {
+        for (int index = savepoints.size() - 1; index > 0; index--) {
+            if (savepoints.get(index).name.equals(name)) {
+                return index;
+            }
+        }
+        throw new LivemirrorException(
+                SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+    }
+
+    private void restoreSavepoint(int index) {
+        Savepoint savepoint = savepoints.get(index);
+        savepoints.subList(index + 1, savepoints.size()).clear();
+        settings.restoreState(savepoint.settings);
+        objects.closePortals(portal -> portal.sequence > savepoint.portalSequence);
+        definitions = savepoint.definitions;
+    }
+
+    private void reset() {
+        if (snapshot != null) {
+            snapshot.close();
+        }
+        snapshot = null;
+        snapshotCatalog = null;
+        hasRunQuery = false;
+        savepoints.clear();
+        status = Status.NONE;
+    }
+}

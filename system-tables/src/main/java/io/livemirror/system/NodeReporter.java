@@ -1,0 +1,80 @@
+package io.livemirror.system;
+
+import io.livemirror.storage.TableStatistics;
+import io.livemirror.system.StatusMessage.NodeHealth;
+import io.livemirror.system.StatusMessage.Report;
+import io.livemirror.system.StatusMessage.Request;
+import io.livemirror.system.StatusMessage.Topic;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Answers status requests about this node. */
+public final class NodeReporter {
+    private final SqlEnvironment environment;
+    private final LocalSessions sessions;
+
+    public NodeReporter(SqlEnvironment environment, LocalSessions sessions) {
+        this.environment = environment;
+        this.sessions = sessions;
+    }
+
+    Report createReport(Request request) {
+        Topic topic = request.topic();
+
+        return new Report(
+                topic == Topic.NODE ? measureHealth() : null,
+                topic == Topic.STORES ? listTables() : Map.of(),
+                topic == Topic.STORES ? environment.connector().listLocalStatuses() : List.of(),
+                topic == Topic.SESSIONS ? sessions.listSessions() : List.of(),
+                topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
+                request.signal() == null ? null : sessions.applySignal(request.signal()));
+    }
+
+    private Map<Integer, List<TableStatistics>> listTables() {
+        Map<Integer, List<TableStatistics>> tables = new HashMap<>();
+        environment
+                .resources()
+                .stores()
+                .getStores()
+                .forEach((sourceId, store) -> tables.put(sourceId, store.getTableStatistics()));
+        return tables;
+    }
+
+    private NodeHealth measureHealth() {
+        Runtime runtime = Runtime.getRuntime();
+        return new NodeHealth(
+                ManagementFactory.getRuntimeMXBean().getUptime(),
+                ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toNanos(),
+                readAnonymousMemoryBytes(),
+                runtime.totalMemory() - runtime.freeMemory(),
+                runtime.maxMemory(),
+                environment.resources().storageMemory().get(),
+                sessions.getSessionCount(),
+                environment.resources().stores().getStores().size(),
+                environment.catalogService().getCatalog().version());
+    }
+
+    public static @Nullable Long readAnonymousMemoryBytes() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    // The Z collector maps its heap as shared memory.
+                    .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
+                    .map(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
+                    .reduce(Long::sum)
+                    .orElse(null);
+        } catch (IOException _) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package io.livemirror.system;
+
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.storage.MemoryUsage;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Where a node reads the figures of its system tables.
+ *
+ * @param sourceStatuses covers every source of the cluster; the other components cover this node
+ */
+public record NodeResources(
+        ServingStores stores, Supplier<List<SourceStatus>> sourceStatuses, Supplier<MemoryUsage> storageMemory) {}

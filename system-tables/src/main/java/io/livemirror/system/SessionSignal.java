@@ -1,0 +1,22 @@
+package io.livemirror.system;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to cancel a session's statement, and optionally to end the session.
+ *
+ * @param secretKey if not null, the key that the session must have
+ * @param roleName if not null, the role that must have opened the session
+ */
+public record SessionSignal(
+        int processId,
+        @Nullable Integer secretKey,
+        @Nullable String roleName,
+        boolean terminatesSession) {
+    /** The outcome on the session's node. */
+    public enum Result {
+        DELIVERED,
+        NOT_FOUND,
+        DENIED
+    }
+}

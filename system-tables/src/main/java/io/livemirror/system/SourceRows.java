@@ -1,0 +1,150 @@
+package io.livemirror.system;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
+import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.sql.pgcatalog.VirtualRow;
+import io.livemirror.storage.TableState;
+import io.livemirror.storage.TableStatistics;
+import io.livemirror.system.SourceReplicas.Replica;
+import io.livemirror.system.StatusMessage.Report;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of {@code system.sources} and {@code system.tables}. */
+final class SourceRows {
+    private final Catalog catalog;
+    private final Map<Integer, Replica> replicas;
+    private final Map<Integer, ConnectorStatus> connectors = new HashMap<>();
+
+    SourceRows(Catalog catalog, SortedMap<Integer, Report> reports) {
+        this.catalog = catalog;
+        this.replicas = SourceReplicas.selectReplicas(reports);
+        reports.values()
+                .forEach(report -> report.connectors().forEach(status -> connectors.put(status.sourceId(), status)));
+    }
+
+    List<VirtualRow> listSources(List<SourceStatus> statuses, RoleDefinition role) {
+        Map<Integer, SourceStatus> statusesById = new HashMap<>();
+        statuses.forEach(status -> statusesById.put(status.sourceId(), status));
+        List<VirtualRow> rows = new ArrayList<>();
+        for (SourceDefinition source : catalog.sources().values()) {
+            SourceStatus unknown =
+                    new SourceStatus(source.id(), 0, 0, SourceWatermark.NO_WATERMARK, 0, 0, 0, 0, false, false, null);
+            rows.add(describeSource(source, statusesById.getOrDefault(source.id(), unknown), role));
+        }
+        return rows;
+    }
+
+    /** A source of which no serving replica answers has no rows. */
+    List<VirtualRow> listTables() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (SourceDefinition source : catalog.sources().values()) {
+            Replica replica = replicas.get(source.id());
+            if (replica == null) {
+                continue;
+            }
+            Map<Integer, TableStatistics> statisticsByTableId = new HashMap<>();
+            replica.tables().forEach(statistics -> statisticsByTableId.put(statistics.tableId(), statistics));
+            for (TableDefinition table : catalog.tables().values()) {
+                rows.add(describeStatistics(
+                                statisticsByTableId.get(table.schema().id()))
+                        .setValue("table_name", table.schema().name())
+                        .setValue("schema_name", table.schema().schemaName())
+                        .setValue("source_name", source.name())
+                        .setValue("node_id", replica.nodeId()));
+            }
+        }
+        return rows;
+    }
+
+    private VirtualRow describeSource(SourceDefinition source, SourceStatus status, RoleDefinition role) {
+        ConnectorStatus connector = connectors.get(source.id());
+        boolean hasWatermark = status.watermarkMicros() != SourceWatermark.NO_WATERMARK;
+        String error = findError(source, status, connector);
+        return new VirtualRow()
+                .setValue("name", source.name())
+                .setValue("state", getState(source, status, error != null))
+                .setValue("leader_node_id", status.leaderNodeId() == 0 ? null : status.leaderNodeId())
+                .setValue("saved_sequence", status.savedSequence())
+                .setValues(hasWatermark ? status.watermarkMicros() : null, "watermark", "watermark_micros")
+                .setValue("lag_ms", hasWatermark ? status.lagMicros() / 1e3 : null)
+                .setValue("saved_lag_ms", hasWatermark ? status.savedLagMicros() / 1e3 : null)
+                .setValue("change_count", status.changeCount())
+                .setValue("sender_connected", status.hasSender())
+                .setValue("anomaly_count", status.anomalyCount())
+                .setValue("error", error == null || role.administrator() ? error : SystemTables.HIDDEN_TEXT)
+                .setValue("source_id", source.id())
+                .setValue("staged", source.staged())
+                .setValue("kind", source.postgres() == null ? "pushed" : "postgres")
+                .setValue("log_node_ids", source.placement().logNodeIds())
+                .setValue("serving_node_ids", source.placement().servingNodeIds())
+                .setValue("load_progress", connector == null ? null : connector.loadProgress())
+                .setValue("retained_wal_bytes", connector == null ? null : connector.retainedWalBytes());
+    }
+
+    private @Nullable String findError(
+            SourceDefinition source, SourceStatus status, @Nullable ConnectorStatus connector) {
+        if (connector != null && connector.error() != null) {
+            return connector.error();
+        }
+        List<String> tableNames = listTableNames(source, TableState.MISSING_DATA);
+        return status.error() != null || tableNames.isEmpty()
+                ? status.error()
+                : "data is missing from " + String.join(", ", tableNames) + " until the source truncates or reloads";
+    }
+
+    private String getState(SourceDefinition source, SourceStatus status, boolean hasError) {
+        if (status.finished()) {
+            return "finished";
+        } else if (hasError) {
+            return "error";
+        } else if (source.staged()) {
+            return "staged";
+        } else if (!listTableNames(source, TableState.LOADING).isEmpty()) {
+            return "loading";
+        } else if (status.leaderNodeId() == 0) {
+            return "unavailable";
+        }
+        return status.watermarkMicros() == SourceWatermark.NO_WATERMARK ? "waiting" : "active";
+    }
+
+    private List<String> listTableNames(SourceDefinition source, TableState state) {
+        Replica replica = replicas.get(source.id());
+        List<String> names = new ArrayList<>();
+        for (TableStatistics statistics : replica == null ? List.<TableStatistics>of() : replica.tables()) {
+            TableDefinition table = catalog.tables().get(statistics.tableId());
+            if (table != null && statistics.state() == state) {
+                names.add(table.schema().formatName());
+            }
+        }
+        return names;
+    }
+
+    private static VirtualRow describeStatistics(@Nullable TableStatistics statistics) {
+        if (statistics == null) {
+            return new VirtualRow().setValue("state", "ready");
+        }
+        return new VirtualRow()
+                .setValue("state", statistics.state().name().toLowerCase(Locale.ROOT))
+                .setValue("live_row_count", statistics.liveRowCount())
+                .setValue("dead_row_count", statistics.deadRowCount())
+                .setValue("file_count", statistics.fileCount())
+                .setValue("file_bytes", statistics.fileBytes())
+                .setValue("rewrite_count", statistics.rewriteCount())
+                .setValue("row_group_count", statistics.rowGroupCount())
+                .setValue("index_bytes", statistics.indexRunBytes())
+                .setValue("flushed_bytes", statistics.flushedBytes())
+                .setValue("rewritten_bytes", statistics.rewrittenBytes())
+                .setValue("rewrite_backlog_row_count", statistics.rewriteBacklogRowCount());
+    }
+}

@@ -1,0 +1,44 @@
+package io.livemirror.system;
+
+import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
+import io.livemirror.cluster.query.PinStatus;
+import io.livemirror.storage.MemoryUsage;
+import io.livemirror.storage.TableStatistics;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A request or its reply on the STATUS channel. It is sent as JSON, so nodes of different releases can add fields. */
+record StatusMessage(
+        long requestId, @Nullable Request request, @Nullable Report report) {
+    enum Topic {
+        NODE,
+        STORES,
+        SESSIONS,
+        PINS,
+        SIGNAL
+    }
+
+    record Request(Topic topic, @Nullable SessionSignal signal) {}
+
+    /** One node's answer. Only the components of the request's topic are filled. */
+    record Report(
+            @Nullable NodeHealth health,
+            Map<Integer, List<TableStatistics>> tablesBySourceId,
+            List<ConnectorStatus> connectors,
+            List<SessionStatus> sessions,
+            List<PinStatus> pins,
+            SessionSignal.@Nullable Result signalResult) {}
+
+    /** A node's process. {@code anonymousMemoryBytes} is null where the operating system does not report it. */
+    record NodeHealth(
+            long uptimeMillis,
+            long cpuNanos,
+            @Nullable Long anonymousMemoryBytes,
+            long heapUsedBytes,
+            long heapLimitBytes,
+            MemoryUsage storageMemory,
+            int sessionCount,
+            int servingSourceCount,
+            long catalogVersion) {}
+}

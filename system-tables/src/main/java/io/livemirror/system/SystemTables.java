@@ -1,0 +1,157 @@
+package io.livemirror.system;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.query.PinStatus;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.sql.pgcatalog.DatabaseMetadata;
+import io.livemirror.sql.pgcatalog.PgCatalog;
+import io.livemirror.sql.pgcatalog.VirtualRelation;
+import io.livemirror.sql.pgcatalog.VirtualRow;
+import io.livemirror.system.StatusMessage.NodeHealth;
+import io.livemirror.system.StatusMessage.Report;
+import io.livemirror.system.StatusMessage.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of schema {@code system}, and {@code pg_stat_activity}. Each covers the whole cluster. */
+public final class SystemTables {
+    public static final String SCHEMA_NAME = "system";
+    public static final Map<String, VirtualRelation> RELATIONS = VirtualRelation.loadDefinitions(SystemTables.class);
+
+    /** Replaces text that can contain row values which the reader may not see. */
+    static final String HIDDEN_TEXT = "<insufficient privilege>";
+
+    private static final String ACTIVITY_NAME = "pg_catalog.pg_stat_activity";
+
+    private final StatusExchange exchange;
+    private final NodeResources resources;
+
+    public SystemTables(StatusExchange exchange, NodeResources resources) {
+        this.exchange = exchange;
+        this.resources = resources;
+    }
+
+    public static boolean hasTable(String qualifiedName) {
+        return RELATIONS.containsKey(qualifiedName) || qualifiedName.equals(ACTIVITY_NAME);
+    }
+
+    /** Blocks for the other nodes, and returns the rows that {@code role} may see. */
+    public List<Batch> readTable(String qualifiedName, Catalog catalog, RoleDefinition role) {
+        List<VirtualRow> rows = switch (qualifiedName) {
+            case "system.sources" ->
+                new SourceRows(catalog, exchange.collectReports(Topic.STORES))
+                        .listSources(resources.sourceStatuses().get(), role);
+            case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables();
+            case "system.nodes" -> listNodes(catalog);
+            case "system.grants" -> GrantRows.listGrants(catalog);
+            case "system.pins" -> listPins(catalog);
+            case "system.queries" ->
+                streamSessions()
+                        .filter(session -> session.state().equals(SessionStatus.ACTIVE))
+                        .map(session -> describeQuery(session, role))
+                        .toList();
+            case ACTIVITY_NAME ->
+                streamSessions().map(session -> describeActivity(session, role)).toList();
+            default -> throw new IllegalArgumentException("qualifiedName=" + qualifiedName + " is not a system table");
+        };
+        VirtualRelation relation = RELATIONS.getOrDefault(qualifiedName, PgCatalog.RELATIONS.get(qualifiedName));
+        return Objects.requireNonNull(relation).createBatches(rows);
+    }
+
+    private List<VirtualRow> listNodes(Catalog catalog) {
+        SortedMap<Integer, Report> reports = exchange.collectReports(Topic.NODE);
+        return catalog.nodes().values().stream()
+                .map(node -> describeNode(node, reports.get(node.id())))
+                .toList();
+    }
+
+    private static VirtualRow describeNode(NodeDefinition node, @Nullable Report report) {
+        NodeHealth health = report == null ? null : report.health();
+        VirtualRow row = new VirtualRow()
+                .setValue("node_id", node.id())
+                .setValue("state", health == null ? "down" : node.draining() ? "draining" : "up")
+                .setValue("host", node.host())
+                .setValue("sql_port", node.sqlPort())
+                .setValue("ingest_port", node.ingestPort())
+                .setValue("http_port", node.httpPort())
+                .setValue("zone", node.zone());
+        if (health == null) {
+            return row;
+        }
+        return row.setValue("uptime_ms", health.uptimeMillis())
+                .setValue("cpu_seconds", health.cpuNanos() / 1e9)
+                .setValue("memory_bytes", health.anonymousMemoryBytes())
+                .setValue("heap_used_bytes", health.heapUsedBytes())
+                .setValue("heap_limit_bytes", health.heapLimitBytes())
+                .setValue("storage_limit_bytes", health.storageMemory().limitBytes())
+                .setValue("write_buffer_bytes", health.storageMemory().writeBufferBytes())
+                .setValue("primary_index_bytes", health.storageMemory().primaryIndexBytes())
+                .setValue("history_bytes", health.storageMemory().historyBytes())
+                .setValue("session_count", health.sessionCount())
+                .setValue("serving_source_count", health.servingSourceCount())
+                .setValue("catalog_version", health.catalogVersion());
+    }
+
+    private List<VirtualRow> listPins(Catalog catalog) {
+        List<VirtualRow> rows = new ArrayList<>();
+        exchange.collectReports(Topic.PINS).forEach((nodeId, report) -> {
+            for (PinStatus pin : report.pins()) {
+                SourceDefinition source = catalog.sources().get(pin.sourceId());
+                rows.add(new VirtualRow()
+                        .setValue("node_id", nodeId)
+                        .setValue("source_name", source == null ? null : source.name())
+                        .setValue("snapshot_timestamp", pin.timestampMicros())
+                        .setValue("age_ms", pin.ageMicros() / 1e3)
+                        .setValue("retained_bytes", pin.retainedBytes())
+                        .setValue("gateway_node_id", pin.gatewayNodeId())
+                        .setValue("snapshot_id", pin.snapshotId()));
+            }
+        });
+        return rows;
+    }
+
+    private Stream<SessionStatus> streamSessions() {
+        return exchange.collectReports(Topic.SESSIONS).values().stream().flatMap(report -> report.sessions().stream());
+    }
+
+    private static VirtualRow describeQuery(SessionStatus session, RoleDefinition role) {
+        return new VirtualRow()
+                .setValue("process_id", session.processId())
+                .setValue("node_id", session.processId() / SessionStatus.PROCESS_IDS_PER_NODE)
+                .setValue("role_name", session.roleName())
+                .setValue("application_name", session.applicationName())
+                .setValue("started_at", session.startMicros())
+                .setValue("elapsed_ms", session.elapsedMicros() / 1e3)
+                .setValue("snapshot_timestamp", session.snapshotMicros())
+                .setValue("query", canInspect(role, session) ? session.statementText() : HIDDEN_TEXT);
+    }
+
+    private static VirtualRow describeActivity(SessionStatus session, RoleDefinition role) {
+        boolean isVisible = canInspect(role, session);
+        return new VirtualRow()
+                .setValue("datid", DatabaseMetadata.DATABASE_OID)
+                .setValue("datname", Catalog.DEFAULT_NAME)
+                .setValue("pid", session.processId())
+                .setValue("usename", session.roleName())
+                .setValue("application_name", session.applicationName())
+                .setValue(
+                        "client_addr", isVisible && !session.clientAddress().isEmpty() ? session.clientAddress() : null)
+                .setValue("backend_start", session.connectedMicros())
+                .setValue("query_start", session.startMicros())
+                .setValue("state", session.state())
+                .setValue("query", isVisible ? session.statementText() : HIDDEN_TEXT)
+                .setValue("backend_type", "client backend");
+    }
+
+    private static boolean canInspect(RoleDefinition role, SessionStatus session) {
+        return role.administrator() || role.name().equals(session.roleName());
+    }
+}

@@ -1,0 +1,113 @@
+package io.livemirror.workload.model;
+
+import java.util.List;
+
+/**
+ * Computes the rows of one large table in one source from their states.
+ *
+ * <p>A state is a long: the row number in the low 31 bits, and above them the time of the last change in units of 16
+ * microseconds since the workload's epoch, or 0 for a preloaded row. Immutable columns derive from the identity hash of
+ * the row number, and mutable columns from the version hash of the whole state.
+ *
+ * <p>Each row also has a category: its values in at most two low-cardinality columns. The generator counts rows per
+ * category, which gives every query answer a total to be checked against.
+ */
+public abstract sealed class RowDefinition permits ParcelRows, ScanEventRows, OrderRows {
+    /** The bound on the number of distinct values in a category column. */
+    public static final int CATEGORY_RADIX = 8;
+
+    static final Vocabulary COUNTRIES = new Vocabulary(
+            List.of(
+                    "DE", "FR", "GB", "IT", "ES", "PL", "NL", "BE", "SE", "AT", "CH", "CZ", "PT", "DK", "NO", "FI",
+                    "IE", "RO", "HU", "GR", "SK", "HR", "BG", "LT"),
+            WeightedChoice.createZipf(Vocabulary.RANDOM_BIT_COUNT, 24, 1));
+
+    private static final int ROW_NUMBER_BITS = 31;
+    private static final int TIME_UNIT_SHIFT = 4;
+    private static final long HISTORY_MICROS = 30 * Timestamps.MICROS_PER_DAY;
+    private static final long MAX_PRELOADED_UPDATE_DELAY_MICROS = 3 * Timestamps.MICROS_PER_DAY;
+    private static final long CREATION_JITTER_MICROS = Timestamps.MICROS_PER_MINUTE;
+
+    private final long seed;
+    private final int sourceIndex;
+    private final int sourceCount;
+    private final long epochMicros;
+    private final long preloadedRowCount;
+    private final double preloadedRowIntervalMicros;
+    private final double insertIntervalMicros;
+
+    RowDefinition(Workload workload, int sourceIndex, Table table) {
+        this.seed = Hashing.mixBits(workload.getSourceSeed(sourceIndex) + table.ordinal() + 1);
+        this.sourceIndex = sourceIndex;
+        this.sourceCount = workload.sourceCount();
+        this.epochMicros = workload.epochMicros();
+        this.preloadedRowCount = workload.getPreloadedRowCount(table);
+        this.preloadedRowIntervalMicros = (double) HISTORY_MICROS / Math.max(1, preloadedRowCount);
+        double insertRate = workload.getSourceRate(sourceIndex) * workload.mix().insertShare() * table.getRowShare();
+        this.insertIntervalMicros = insertRate > 0 ? Timestamps.MICROS_PER_SECOND / insertRate : 0;
+    }
+
+    public static RowDefinition create(Workload workload, int sourceIndex, Table table) {
+        return switch (table) {
+            case PARCEL -> new ParcelRows(workload, sourceIndex);
+            case SCAN_EVENT -> new ScanEventRows(workload, sourceIndex);
+            case ORDERS -> new OrderRows(workload, sourceIndex);
+            case HUB_LOAD -> throw new IllegalArgumentException("table=hub_load has no row function");
+        };
+    }
+
+    /** Returns the columns that form the category of {@code table}, least significant digit first. */
+    public static List<Column> getCategoryColumns(Table table) {
+        return switch (table) {
+            case PARCEL -> List.of(ParcelRows.STATUS, ParcelRows.SERVICE_LEVEL);
+            case SCAN_EVENT -> List.of(ScanEventRows.EVENT_TYPE);
+            case ORDERS -> List.of(OrderRows.STATUS, OrderRows.CHANNEL);
+            case HUB_LOAD -> List.of();
+        };
+    }
+
+    /** Writes all columns of the row with {@code state} to {@code row}. */
+    public abstract void computeRow(long state, long[] row);
+
+    /** Returns the row's values in the category columns, as digits in {@link #CATEGORY_RADIX}. */
+    public abstract int computeCategory(long state);
+
+    /** Returns the state of the row with {@code state}, or with that row number, after a change at the given time. */
+    public final long createVersion(long state, long commitMicros) {
+        return getRowNumber(state) | ((((commitMicros - epochMicros) >> TIME_UNIT_SHIFT) + 1) << ROW_NUMBER_BITS);
+    }
+
+    static long getRowNumber(long state) {
+        return state & ((1L << ROW_NUMBER_BITS) - 1);
+    }
+
+    /** Returns an id that is unique across sources, as a sequence with one residue per shard would assign. */
+    final long toId(long rowNumber) {
+        return rowNumber * sourceCount + sourceIndex + 1;
+    }
+
+    final long hashIdentity(long state) {
+        return Hashing.mixBits(seed + getRowNumber(state) * Hashing.GOLDEN_GAMMA);
+    }
+
+    final long hashVersion(long state) {
+        return Hashing.mixBits(~seed + state * Hashing.GOLDEN_GAMMA);
+    }
+
+    final long computeCreatedAt(long state, long randomBits) {
+        long rowsSinceEpoch = getRowNumber(state) - preloadedRowCount;
+        double intervalMicros = rowsSinceEpoch < 0 ? preloadedRowIntervalMicros : insertIntervalMicros;
+        return epochMicros
+                + (long) (rowsSinceEpoch * intervalMicros)
+                - Hashing.toUniform(randomBits, CREATION_JITTER_MICROS);
+    }
+
+    final long computeUpdatedAt(long state, long createdAt, long randomBits) {
+        long timeUnits = state >>> ROW_NUMBER_BITS;
+        if (timeUnits != 0) {
+            return epochMicros + ((timeUnits - 1) << TIME_UNIT_SHIFT) - (randomBits & ((1 << TIME_UNIT_SHIFT) - 1));
+        }
+        long maxDelayMicros = Math.min(MAX_PRELOADED_UPDATE_DELAY_MICROS, epochMicros - createdAt);
+        return createdAt + (long) ((randomBits & 0xffffffffL) * 0x1p-32 * maxDelayMicros);
+    }
+}

@@ -1,0 +1,92 @@
+package io.livemirror.workload.query;
+
+import io.livemirror.workload.generator.SourceGenerator;
+import io.livemirror.workload.model.Column;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The reference implementation of grouping by one or two keys, with {@code count(*)} and other measures. */
+final class ExpectedGroups {
+    private static final int CODE_BITS = 32;
+
+    private final List<GroupKey> keys;
+    private final Measure[] measures;
+    /** Each value holds the measures, followed by the row count. */
+    private final Long2ObjectHashMap<long[]> groups = new Long2ObjectHashMap<>();
+
+    ExpectedGroups(List<GroupKey> keys, List<Measure> measures) {
+        this.keys = keys;
+        this.measures = measures.toArray(Measure[]::new);
+    }
+
+    void addRow(long[] row) {
+        addRow(keys.getFirst().computeCode(row), row);
+    }
+
+    /** Adds a row whose first key was computed from another table. */
+    void addRow(long firstCode, long[] row) {
+        long[] group = findGroup(firstCode | (keys.size() > 1 ? keys.get(1).computeCode(row) << CODE_BITS : 0));
+        for (int index = 0; index < measures.length; index++) {
+            group[index] = measures[index].combineValues(
+                    group[index], row[measures[index].column().index()]);
+        }
+        group[measures.length]++;
+    }
+
+    synchronized void mergeTable(ExpectedGroups other) {
+        other.groups.forEachLong((codes, otherGroup) -> {
+            long[] group = findGroup(codes);
+            for (int index = 0; index < measures.length; index++) {
+                group[index] = measures[index].combineValues(group[index], otherGroup[index]);
+            }
+            group[measures.length] += otherGroup[measures.length];
+        });
+    }
+
+    /** Returns one row per group: the keys, the row count and the measures. */
+    synchronized List<List<String>> formatRows() {
+        List<List<String>> rows = new ArrayList<>();
+        groups.forEachLong((codes, group) -> {
+            List<String> row = new ArrayList<>();
+            for (int index = 0; index < keys.size(); index++) {
+                row.add(keys.get(index).formatCode((codes >>> (index * CODE_BITS)) & ((1L << CODE_BITS) - 1)));
+            }
+            row.add(Long.toString(group[measures.length]));
+            for (int index = 0; index < measures.length; index++) {
+                row.add(WorkloadQuery.formatValue(measures[index].column(), group[index]));
+            }
+            rows.add(row);
+        });
+        return rows;
+    }
+
+    /** Returns an evaluation that fills one such table per source with {@code scan}, and merges them into this one. */
+    WorkloadQuery.Evaluation createEvaluation(BiConsumer<SourceGenerator, ExpectedGroups> scan) {
+        return new WorkloadQuery.Evaluation() {
+            @Override
+            public void addSource(SourceGenerator source) {
+                ExpectedGroups sourceGroups = new ExpectedGroups(keys, List.of(measures));
+                scan.accept(source, sourceGroups);
+                mergeTable(sourceGroups);
+            }
+
+            @Override
+            public List<List<String>> getRows() {
+                return formatRows();
+            }
+        };
+    }
+
+    private long[] findGroup(long codes) {
+        long[] group = groups.get(codes);
+        if (group == null) {
+            group = new long[measures.length + 1];
+            Arrays.fill(group, 0, measures.length, Column.NULL);
+            groups.put(codes, group);
+        }
+        return group;
+    }
+}
