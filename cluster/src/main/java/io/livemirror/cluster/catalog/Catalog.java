@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One immutable version of the cluster's definitions. Maps are keyed and ordered by id. Tables, sources, views and
  * roles share one id sequence, and an id is never reused.
+ *
+ * @param definitionVersion the last version that changed more than the nodes and the placements, and so can change an
+ *     answer; 0 if an earlier release wrote it
  */
 public record Catalog(
         long version,
+        long definitionVersion,
         String clusterId,
         int nextId,
         int servingReplicaCount,
@@ -45,6 +49,7 @@ public record Catalog(
     public static Catalog createInitial(String clusterId) {
         RoleDefinition administrator = new RoleDefinition(1, DEFAULT_NAME, true, true, null, Map.of(), List.of());
         return new Catalog(
+                1,
                 1,
                 clusterId,
                 2,

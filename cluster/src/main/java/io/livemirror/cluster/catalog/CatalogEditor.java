@@ -32,7 +32,7 @@ public final class CatalogEditor {
 
     /** Returns the catalog with the edits so far, and the version of the base. */
     public Catalog getCatalog() {
-        return buildVersion(base.version());
+        return buildVersion(base.version(), base.definitionVersion());
     }
 
     public int allocateId() {
@@ -95,12 +95,26 @@ public final class CatalogEditor {
 
     /** Returns the next version, or the base if nothing changed. */
     public Catalog build() {
-        return getCatalog().equals(base) ? base : buildVersion(base.version() + 1);
+        if (getCatalog().equals(base)) {
+            return base;
+        }
+        long version = base.version() + 1;
+        return buildVersion(version, changesOnlyPlacement() ? base.definitionVersion() : version);
     }
 
-    private Catalog buildVersion(long version) {
+    private boolean changesOnlyPlacement() {
+        CatalogEditor moved = new CatalogEditor(base);
+        moved.nodes.clear();
+        moved.nodes.putAll(nodes);
+        moved.sources.replaceAll((id, source) ->
+                source.withPlacement(sources.getOrDefault(id, source).placement()));
+        return moved.getCatalog().equals(getCatalog());
+    }
+
+    private Catalog buildVersion(long version, long definitionVersion) {
         return new Catalog(
                 version,
+                definitionVersion,
                 base.clusterId(),
                 nextId,
                 servingReplicaCount,

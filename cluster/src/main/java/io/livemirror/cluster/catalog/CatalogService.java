@@ -60,14 +60,9 @@ public final class CatalogService {
     }
 
     /** Calls {@code listener} now and with each newer version that this node loads, in order. It must not block. */
-    public void addListener(Consumer<Catalog> listener) {
-        lock.lock();
-        try {
-            listeners.add(listener);
-            listener.accept(catalog);
-        } finally {
-            lock.unlock();
-        }
+    public synchronized void addListener(Consumer<Catalog> listener) {
+        listeners.add(listener);
+        listener.accept(catalog);
     }
 
     void setAnnouncer(LongConsumer versionAnnouncer) {
@@ -97,9 +92,12 @@ public final class CatalogService {
         }
     }
 
-    private void publish(Catalog newer) {
-        catalog = newer;
-        listeners.forEach(listener -> listener.accept(newer));
+    /** Adopts a stored version unless a newer one is known. It does not wait for calls to the object store. */
+    synchronized void publish(Catalog stored) {
+        if (stored.version() > catalog.version()) {
+            catalog = stored;
+            listeners.forEach(listener -> listener.accept(stored));
+        }
     }
 
     private static LivemirrorException createUnavailable(IOException cause) {

@@ -53,7 +53,11 @@ final class CatalogStore {
 
     Catalog read(long version) throws IOException {
         String key = formatKey(version);
-        byte[] content = objectStore.get(key);
+        return decodeCatalog(objectStore.get(key), key);
+    }
+
+    /** Decodes a version. {@code key} names {@code content} in errors. */
+    static Catalog decodeCatalog(byte[] content, String key) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(content);
         if (content.length < HEADER_BYTES || header.getInt(Integer.BYTES) != computeChecksum(content)) {
             throw new LivemirrorException(SqlState.DATA_CORRUPTED, "the checksum of object %s is wrong".formatted(key));
@@ -69,12 +73,16 @@ final class CatalogStore {
 
     /** Returns false if another node has written this version. */
     boolean create(Catalog catalog) throws IOException {
+        return objectStore.putIfAbsent(formatKey(catalog.version()), MemorySegment.ofArray(encodeCatalog(catalog)));
+    }
+
+    static byte[] encodeCatalog(Catalog catalog) throws IOException {
         byte[] json = MAPPER.writeValueAsBytes(catalog);
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + json.length)
                 .putInt(0, FORMAT_VERSION)
                 .put(HEADER_BYTES, json);
         content.putInt(Integer.BYTES, computeChecksum(content.array()));
-        return objectStore.putIfAbsent(formatKey(catalog.version()), MemorySegment.ofBuffer(content));
+        return content.array();
     }
 
     private static int computeChecksum(byte[] content) {

@@ -68,7 +68,7 @@ public final class LogTail {
                 changedSchemas.add(schema);
             }
         }
-        if (!versions.equals(state.tableVersions())) {
+        if (!versions.equals(state.tableVersions()) || catalog.definitionVersion() > state.catalogVersion()) {
             List<Integer> droppedIds = state.tableVersions().keySet().stream()
                     .filter(tableId -> !versions.containsKey(tableId))
                     .toList();
