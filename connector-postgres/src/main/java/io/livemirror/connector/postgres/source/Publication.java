@@ -3,7 +3,6 @@ package io.livemirror.connector.postgres.source;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.TypeKind;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of a publication, read from the source's catalog. It includes all DDL that {@code snapshot} includes. */
@@ -87,16 +85,17 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
             , typed AS (
                 SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text AS row_version,
                        CASE WHEN a.atthasmissing THEN (a.attmissingval::text::text[])[1] END AS missing_value,
-                       a.atttypid AS base_oid, a.atttypmod AS base_modifier
+                       a.atttypid AS base_oid, a.atttypmod AS base_modifier, a.attcollation
                 FROM publication p CROSS JOIN published LEFT JOIN listed l ON l.oid = published.oid
                 JOIN pg_attribute a ON a.attrelid = published.oid AND a.attnum > 0 AND NOT a.attisdropped
                 WHERE CASE WHEN l.column_numbers IS NOT NULL THEN a.attnum = ANY (l.column_numbers)
                            ELSE a.attgenerated = '' OR (a.attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's') END
                 UNION ALL
-                SELECT attrelid, attnum, attname, atttypid, atttypmod, row_version, missing_value, y.typbasetype, y.typtypmod
+                SELECT attrelid, attnum, attname, atttypid, atttypmod, row_version, missing_value, y.typbasetype, y.typtypmod,
+                       attcollation
                 FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype = 'd')
             SELECT attrelid::int4, attnum, attname, atttypid::int4, atttypmod, row_version, missing_value, base_oid::int4,
-                   base_modifier,
+                   base_modifier, attcollation::int4,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
                    CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace THEN ARRAY(
@@ -118,6 +117,7 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
     public static Publication readInTransaction(SourceConnection connection, String name) throws SQLException {
         XidSnapshot snapshot = XidSnapshot.parse(connection.queryText("SELECT pg_current_snapshot()"));
         requireAllOperations(connection, name);
+        SourceTypes types = new SourceTypes(connection);
         Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();
         Map<Integer, Map<String, String>> versionsByOid = new HashMap<>();
         connection.queryRows(
@@ -127,7 +127,7 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                     addVersions(row, versionsByOid.computeIfAbsent(oid, _ -> new HashMap<>()));
                     return columnsByOid
                             .computeIfAbsent(oid, _ -> new ArrayList<>())
-                            .add(readColumn(row));
+                            .add(readColumn(row, types));
                 },
                 name);
         return new Publication(
@@ -170,8 +170,8 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
         }
     }
 
-    private static PublishedColumn readColumn(ResultSet row) throws SQLException {
-        DataType type = mapType(row.getInt("base_oid"), row.getInt("base_modifier"));
+    private static PublishedColumn readColumn(ResultSet row, SourceTypes types) throws SQLException {
+        DataType type = types.mapType(row.getInt("base_oid"), row.getInt("base_modifier"), row.getInt("attcollation"));
         return new PublishedColumn(
                 row.getInt("attnum"),
                 row.getString("attname"),
@@ -181,12 +181,6 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 row.getString("missing_value"),
                 row.getString("row_version"),
                 readTexts(row.getArray("enum_labels")));
-    }
-
-    /** A type that mirrored tables do not have is mirrored as its text. */
-    private static DataType mapType(int oid, int modifier) {
-        DataType type = Objects.requireNonNullElse(DataType.findByOid(oid, modifier), DataType.TEXT);
-        return type.kind().isColumnKind() ? type : type.kind() == TypeKind.OID ? DataType.BIGINT : DataType.TEXT;
     }
 
     private static void addVersions(ResultSet row, Map<String, String> versions) throws SQLException {
