@@ -28,11 +28,20 @@ public interface SourceStore extends AutoCloseable {
     TableSchema findSchema(int tableId);
 
     /**
-     * Applies saved changes, whose timestamps have been raised: they never decrease and are above the watermark. The
+     * Starts to apply saved changes, whose timestamps have been raised: they never decrease and are above the watermark. The
      * fragments of a transaction are passed only once its commit is saved. Heartbeats in the batch are ignored, and
-     * nothing becomes visible until {@link #advanceWatermark}.
+     * nothing becomes visible until {@link #advanceWatermark}. Between its steps, only the horizon, the upload term
+     * and {@link #doWork} may change the store.
      */
-    void applyBatch(ChangeBatch batch);
+    BatchReplay startBatch(ChangeBatch batch);
+
+    /** Applies a whole batch without a pause. */
+    default void applyBatch(ChangeBatch batch) {
+        BatchReplay replay = startBatch(batch);
+        while (replay.applyStep()) {
+            // Each call is one bounded step.
+        }
+    }
 
     /** Returns whether key lookups often wait for the disk, so that batches should be prefetched. Thread-safe. */
     boolean isDiskBound();

@@ -2,6 +2,7 @@ package io.livemirror.core.encoding;
 
 import io.livemirror.core.encoding.BlockEncoder.EncodedBlock;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A column of a write buffer. One thread appends; any thread may read the rows of the completed appends. Each full
  * block is encoded exactly as in a data file, into the caller's memory, so write buffers scan as fast as files. Only the
- * last, incomplete block is on the heap.
+ * last, incomplete block is on the heap, and only until it is a {@link LargeBytesBlock}.
  */
 public final class AppendableColumn implements EncodedColumn {
     /** Versions of hot rows make a unique column look repetitive, and a large dictionary costs replay a cache miss per row. */
@@ -27,6 +28,10 @@ public final class AppendableColumn implements EncodedColumn {
     private final BlockEncoder encoder = new BlockEncoder(MAX_DICTIONARY_SIZE);
     private final BooleanSupplier isUnread;
     private VectorBuffer tail;
+    /** Replaces {@link #tail} for the rest of a block. */
+    private @Nullable LargeBytesBlock largeTail;
+
+    private long largeBlockBytes;
     private volatile Generation generation;
 
     /**
@@ -42,6 +47,7 @@ public final class AppendableColumn implements EncodedColumn {
         final ColumnStatistics encodedStatistics;
         final long encodedByteSize;
         volatile ColumnVector tailVector;
+        volatile @Nullable BytesBlock largeTailBlock;
         volatile int tailRowCount;
         long tailMinimum = Long.MAX_VALUE;
         long tailMaximum = Long.MIN_VALUE;
@@ -96,17 +102,72 @@ public final class AppendableColumn implements EncodedColumn {
         int end = offset + count;
         int position = offset;
         while (position < end) {
+            if (largeTail != null) {
+                appendBytes(
+                        vector.isNull(position)
+                                ? null
+                                : new VectorBlock(vector, ColumnStatistics.UNKNOWN).readBytes(position));
+                position++;
+                continue;
+            }
             int runLength = Math.min(end - position, BLOCK_ROW_COUNT - tail.getRowCount());
+            if (vector instanceof BytesVector bytes
+                    && tryStartLargeTail(bytes.sumLengths(position, position + runLength))) {
+                continue;
+            }
             int arrayVersion = tail.getArrayVersion();
             tail.appendRange(vector, position, runLength);
             ColumnStatistics appended = computeStatistics(vector, position, position + runLength);
             if (tail.getRowCount() == BLOCK_ROW_COUNT) {
                 encodeTail(generation.getTailStatistics().merge(appended));
             } else {
-                publishTail(appended, arrayVersion);
+                if (tail.getArrayVersion() != arrayVersion) {
+                    generation.tailVector = tail.toVector();
+                }
+                publishTail(appended, tail.getRowCount());
             }
             position += runLength;
         }
+    }
+
+    /** Appends one byte string or a null, without a copy on the heap if it is long. */
+    public void appendBytes(@Nullable MemorySegment value) {
+        if (largeTail == null && !tryStartLargeTail(value == null ? 0 : value.byteSize())) {
+            byte[] bytes = value == null ? new byte[0] : value.toArray(Layouts.BYTE);
+            append(new BytesVector(bytes, new int[1], new int[] {bytes.length}, new boolean[] {value == null}), 0, 1);
+            return;
+        }
+        LargeBytesBlock block = Objects.requireNonNull(largeTail);
+        block.appendValue(value);
+        if (block.getRowCount() == BLOCK_ROW_COUNT) {
+            publishBlock(block.openBlock(), ColumnStatistics.UNKNOWN, 0);
+            largeTail = null;
+        } else {
+            generation.largeTailBlock = block.openBlock();
+            publishTail(ColumnStatistics.UNKNOWN, block.getRowCount());
+        }
+    }
+
+    /** Moves the last block off the heap if {@code addedBytes} make it large, and returns whether they do. */
+    private boolean tryStartLargeTail(long addedBytes) {
+        long totalBytes = tail.getDataSize() + addedBytes;
+        if (totalBytes <= LargeBytesBlock.THRESHOLD_BYTES) {
+            return false;
+        }
+        LargeBytesBlock block = new LargeBytesBlock(BLOCK_ROW_COUNT, totalBytes, (size, alignment) -> {
+            largeBlockBytes += size;
+            return allocator.allocate(size, alignment);
+        });
+        BytesVector values = (BytesVector) tail.toVector();
+        for (int rowIndex = 0; rowIndex < tail.getRowCount(); rowIndex++) {
+            block.appendValue(values.isNull(rowIndex) ? null : values.getSegment(rowIndex));
+        }
+        largeTail = block;
+        tail = new VectorBuffer(type);
+        // A reader reads these two in the opposite order, so one that sees the empty vector also sees the block.
+        generation.largeTailBlock = block.openBlock();
+        generation.tailVector = tail.toVector();
+        return true;
     }
 
     /**
@@ -133,16 +194,13 @@ public final class AppendableColumn implements EncodedColumn {
                 : new ColumnStatistics(Long.MIN_VALUE, Long.MAX_VALUE, vector.nulls() != null);
     }
 
-    private void publishTail(ColumnStatistics appended, int previousArrayVersion) {
+    private void publishTail(ColumnStatistics appended, int rowCount) {
         Generation current = generation;
         current.tailMinimum = Math.min(current.tailMinimum, appended.minimum());
         current.tailMaximum = Math.max(current.tailMaximum, appended.maximum());
         current.tailHasNulls |= appended.hasNulls();
-        if (tail.getArrayVersion() != previousArrayVersion) {
-            current.tailVector = tail.toVector();
-        }
         // A volatile store would wait for the cache misses of this column before the next column could start its own.
-        Generation.TAIL_ROW_COUNT.setRelease(current, tail.getRowCount());
+        Generation.TAIL_ROW_COUNT.setRelease(current, rowCount);
     }
 
     private void encodeTail(ColumnStatistics statistics) {
@@ -152,32 +210,40 @@ public final class AppendableColumn implements EncodedColumn {
                 : encoder.encodeBlock(vector, BLOCK_ROW_COUNT);
         MemorySegment data = encoded.size() == 0 ? MemorySegment.NULL : allocator.allocate(encoded.size(), Long.BYTES);
         MemorySegment.copy(encoded.data(), 0, data, Layouts.BYTE, 0, encoded.size());
-        Generation previous = generation;
-        ColumnBlock[] blocks = previous.blockCount < previous.blocks.length
-                ? previous.blocks
-                : Arrays.copyOf(previous.blocks, 2 * previous.blockCount);
-        blocks[previous.blockCount] =
-                encoded.header().openBlock(data, () -> Objects.requireNonNull(encoder.getDictionary()));
-        Generation next = new Generation(
-                blocks,
-                previous.blockCount + 1,
-                encoder.getDictionary(),
-                previous.encodedStatistics.merge(encoded.header().statistics()),
-                previous.encodedByteSize + encoded.size(),
-                tail.toVector());
-        generation = next;
+        publishBlock(
+                encoded.header().openBlock(data, () -> Objects.requireNonNull(encoder.getDictionary())),
+                encoded.header().statistics(),
+                encoded.size());
         // A reader that opens after this check finds the new generation, which has no tail rows yet.
         if (isUnread.getAsBoolean()) {
             tail.reset();
         } else {
             tail = tail.createEmptyCopy();
         }
-        next.tailVector = tail.toVector();
+        generation.tailVector = tail.toVector();
+    }
+
+    private void publishBlock(ColumnBlock block, ColumnStatistics statistics, int byteSize) {
+        Generation previous = generation;
+        ColumnBlock[] blocks = previous.blockCount < previous.blocks.length
+                ? previous.blocks
+                : Arrays.copyOf(previous.blocks, 2 * previous.blockCount);
+        blocks[previous.blockCount] = block;
+        generation = new Generation(
+                blocks,
+                previous.blockCount + 1,
+                encoder.getDictionary(),
+                previous.encodedStatistics.merge(statistics),
+                previous.encodedByteSize + byteSize,
+                tail.toVector());
     }
 
     /** Returns the memory that the rows occupy, on and off the heap. It is exact only on the appending thread. */
     public long getByteSize() {
-        return generation.encodedByteSize + (long) tail.getRowCount() * Long.BYTES + tail.getDataSize();
+        return generation.encodedByteSize
+                + largeBlockBytes
+                + (long) tail.getRowCount() * Long.BYTES
+                + tail.getDataSize();
     }
 
     @Override
@@ -201,8 +267,9 @@ public final class AppendableColumn implements EncodedColumn {
     public ColumnBlock getBlock(int blockIndex) {
         Generation current = generation;
         if (blockIndex == current.blockCount) {
-            ColumnStatistics statistics = current.getTailStatistics();
-            return new VectorBlock(current.tailVector, statistics);
+            ColumnVector vector = current.tailVector;
+            BytesBlock largeBlock = current.largeTailBlock;
+            return largeBlock != null ? largeBlock : new VectorBlock(vector, current.getTailStatistics());
         }
         ColumnBlock block = current.blocks[blockIndex];
         // The newest dictionary extends the block's own. Sharing it lets readers reuse their per-entry results.

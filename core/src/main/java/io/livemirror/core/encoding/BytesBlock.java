@@ -19,6 +19,23 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
     }
 
     @Override
+    public int getByteLength(int rowIndex) {
+        return prefixLength + getSuffixStart(rowIndex + 1) - getSuffixStart(rowIndex);
+    }
+
+    @Override
+    public MemorySegment readBytes(int rowIndex) {
+        int length = getByteLength(rowIndex);
+        if (prefixLength == 0) {
+            return data.asSlice(getSuffixPosition(rowIndex), length);
+        }
+        MemorySegment value = MemorySegment.ofArray(new byte[length]);
+        MemorySegment.copy(data, getPrefixOffset(), value, 0, prefixLength);
+        MemorySegment.copy(data, getSuffixPosition(rowIndex), value, prefixLength, length - prefixLength);
+        return value;
+    }
+
+    @Override
     public boolean equalsBytes(int rowIndex, byte[] other, int start, int length) {
         int suffixStart = getSuffixStart(rowIndex);
         if (prefixLength + getSuffixStart(rowIndex + 1) - suffixStart != length) {

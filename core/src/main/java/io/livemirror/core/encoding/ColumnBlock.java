@@ -4,6 +4,7 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
+import java.lang.foreign.MemorySegment;
 
 /** Up to {@link EncodedColumn#BLOCK_ROW_COUNT} consecutive values of a column. Immutable. */
 public sealed interface ColumnBlock permits PackedBlock, DictionaryBlock, BytesBlock, VectorBlock {
@@ -16,6 +17,16 @@ public sealed interface ColumnBlock permits PackedBlock, DictionaryBlock, BytesB
     }
 
     default boolean equalsBytes(int rowIndex, byte[] data, int start, int length) {
+        throw new IllegalStateException(getClass().getSimpleName() + " holds longs, not byte strings");
+    }
+
+    /** Returns the length of a byte string, or 0 for a fixed-width value. The length of a null is unspecified. */
+    default int getByteLength(int rowIndex) {
+        return 0;
+    }
+
+    /** Returns a non-null byte string, without copying it unless it is stored in two parts. */
+    default MemorySegment readBytes(int rowIndex) {
         throw new IllegalStateException(getClass().getSimpleName() + " holds longs, not byte strings");
     }
 

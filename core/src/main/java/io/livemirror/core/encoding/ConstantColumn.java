@@ -3,6 +3,7 @@ package io.livemirror.core.encoding;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -42,6 +43,12 @@ public final class ConstantColumn implements EncodedColumn {
     public static ConstantColumn ofBytes(DataType type, byte[] value, int rowCount) {
         Dictionary dictionary = new Dictionary(new BytesVector(value, new int[1], new int[] {value.length}, null), 1);
         return new ConstantColumn(type, rowCount, new DictionaryBlock(createConstantBlock(0), dictionary));
+    }
+
+    /** Returns a column of the one row {@code rowIndex} of {@code vector}, whose bytes it shares. */
+    public static ConstantColumn ofRow(DataType type, ColumnVector vector, int rowIndex) {
+        return new ConstantColumn(
+                type, 1, new VectorBlock(vector.select(new int[] {rowIndex}, 1), ColumnStatistics.UNKNOWN));
     }
 
     private static PackedBlock createConstantBlock(long value) {

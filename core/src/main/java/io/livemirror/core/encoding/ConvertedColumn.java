@@ -6,7 +6,9 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.vector.ColumnVector;
+import java.lang.foreign.MemorySegment;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** A stored column under a wider type with another representation. Each read converts values through their text. */
 record ConvertedColumn(EncodedColumn stored, DataType type) implements EncodedColumn {
@@ -44,6 +46,16 @@ record ConvertedColumn(EncodedColumn stored, DataType type) implements EncodedCo
     @Override
     public long getLong(int rowIndex) {
         return convertRange(rowIndex, 1).getLong(0);
+    }
+
+    @Override
+    public int getByteLength(int rowIndex) {
+        return convertRange(rowIndex, 1).getByteLength(0);
+    }
+
+    @Override
+    public @Nullable MemorySegment readBytes(int rowIndex) {
+        return isNull(rowIndex) ? null : convertRange(rowIndex, 1).readBytes(0);
     }
 
     @Override

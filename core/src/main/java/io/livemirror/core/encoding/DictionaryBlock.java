@@ -1,6 +1,7 @@
 package io.livemirror.core.encoding;
 
 import io.livemirror.core.vector.BytesVector;
+import java.lang.foreign.MemorySegment;
 
 /** Byte strings as packed indexes into the column's dictionary. */
 public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implements ColumnBlock {
@@ -12,6 +13,16 @@ public record DictionaryBlock(PackedBlock codes, Dictionary dictionary) implemen
     @Override
     public boolean isNull(int rowIndex) {
         return codes.isNull(rowIndex);
+    }
+
+    @Override
+    public int getByteLength(int rowIndex) {
+        return dictionary.values().lengths()[(int) codes.getLong(rowIndex)];
+    }
+
+    @Override
+    public MemorySegment readBytes(int rowIndex) {
+        return dictionary.values().getSegment((int) codes.getLong(rowIndex));
     }
 
     @Override

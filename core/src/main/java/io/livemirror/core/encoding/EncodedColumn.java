@@ -4,6 +4,8 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** One column of a row group, as blocks of {@link #BLOCK_ROW_COUNT} rows. Any number of threads may read it. */
 public interface EncodedColumn {
@@ -32,6 +34,29 @@ public interface EncodedColumn {
 
     default long getLong(int rowIndex) {
         return getBlock(rowIndex >>> BLOCK_SHIFT).getLong(rowIndex & BLOCK_MASK);
+    }
+
+    /** See {@link ColumnBlock#getByteLength}. */
+    default int getByteLength(int rowIndex) {
+        return getBlock(rowIndex >>> BLOCK_SHIFT).getByteLength(rowIndex & BLOCK_MASK);
+    }
+
+    /** Returns the total length of the byte strings {@code rowIndexes[from..to)}. */
+    default long sumByteLengths(int[] rowIndexes, int from, int to) {
+        long byteCount = 0;
+        for (int index = from; index < to; ) {
+            int blockIndex = rowIndexes[index] >>> BLOCK_SHIFT;
+            ColumnBlock block = getBlock(blockIndex);
+            for (; index < to && rowIndexes[index] >>> BLOCK_SHIFT == blockIndex; index++) {
+                byteCount += block.getByteLength(rowIndexes[index] & BLOCK_MASK);
+            }
+        }
+        return byteCount;
+    }
+
+    /** Returns a byte string as {@link ColumnBlock#readBytes} does, or null for a null. */
+    default @Nullable MemorySegment readBytes(int rowIndex) {
+        return isNull(rowIndex) ? null : getBlock(rowIndex >>> BLOCK_SHIFT).readBytes(rowIndex & BLOCK_MASK);
     }
 
     default byte[] copyBytes(int rowIndex) {

@@ -4,6 +4,7 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /** A block that is not encoded: the last, incomplete block of a write buffer, or computed values. */
@@ -16,6 +17,22 @@ public record VectorBlock(ColumnVector vector, ColumnStatistics statistics) impl
     @Override
     public long getLong(int rowIndex) {
         return ((LongVector) vector).values()[rowIndex];
+    }
+
+    @Override
+    public int getByteLength(int rowIndex) {
+        return switch (vector) {
+            case LongVector _ -> 0;
+            case BytesVector bytes -> bytes.lengths()[rowIndex];
+            case DictionaryVector coded -> coded.dictionary().lengths()[coded.codes()[rowIndex]];
+        };
+    }
+
+    @Override
+    public MemorySegment readBytes(int rowIndex) {
+        return vector instanceof DictionaryVector coded
+                ? coded.dictionary().getSegment(coded.codes()[rowIndex])
+                : ((BytesVector) vector).getSegment(rowIndex);
     }
 
     @Override

@@ -5,18 +5,24 @@ import io.livemirror.core.encoding.BlockEncoder.EncodedBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.Dictionary;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.LargeBytesBlock;
+import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.BytesVector;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one data file, a column at a time, in constant memory. The layout is in docs/data-files.md. */
@@ -51,19 +57,14 @@ public final class DataFileWriter {
         ByteBuffer directory =
                 FileFormat.allocateBuffer(EncodedColumn.countBlocks(rowCount) * FileFormat.DIRECTORY_ENTRY_SIZE);
         ColumnStatistics statistics = ColumnStatistics.EMPTY;
-        for (ColumnSlice slice : slices) {
-            int from = 0;
-            while (from < slice.count()) {
-                int to = Math.min(slice.count(), from + EncodedColumn.BLOCK_ROW_COUNT - buffer.getRowCount());
-                slice.column().gather(slice.rowIndexes(), from, to, buffer);
-                if (buffer.getRowCount() == EncodedColumn.BLOCK_ROW_COUNT) {
-                    statistics = statistics.merge(writeBlock(encoder, buffer, directory));
-                }
-                from = to;
-            }
-        }
-        if (buffer.getRowCount() > 0) {
-            statistics = statistics.merge(writeBlock(encoder, buffer, directory));
+        for (List<SliceRange> ranges : splitIntoBlocks(slices)) {
+            int padding = (int) (-position & (ALIGNMENT - 1));
+            output.write(ZEROS, 0, padding);
+            position += padding;
+            boolean isLarge = type.getPhysicalType() != PhysicalType.LONG
+                    && ranges.stream().mapToLong(SliceRange::sumByteLengths).sum() > LargeBytesBlock.THRESHOLD_BYTES;
+            statistics = statistics.merge(
+                    isLarge ? writeLargeBlock(ranges, directory) : writeBlock(ranges, encoder, buffer, directory));
         }
         ByteBuffer entry = FileFormat.allocateBuffer(FileFormat.COLUMN_ENTRY_SIZE);
         entry.putInt(columnId)
@@ -97,13 +98,76 @@ public final class DataFileWriter {
         return position;
     }
 
-    private ColumnStatistics writeBlock(BlockEncoder encoder, VectorBuffer buffer, ByteBuffer directory)
+    /** The elements of a slice's {@code rowIndexes} that belong to one block of the file. */
+    private record SliceRange(EncodedColumn column, int[] rowIndexes, int from, int to) {
+        long sumByteLengths() {
+            return column.sumByteLengths(rowIndexes, from, to);
+        }
+    }
+
+    private static List<List<SliceRange>> splitIntoBlocks(List<ColumnSlice> slices) {
+        List<List<SliceRange>> blocks = new ArrayList<>();
+        int freeRowCount = 0;
+        for (ColumnSlice slice : slices) {
+            for (int from = 0; from < slice.count(); ) {
+                if (freeRowCount == 0) {
+                    blocks.add(new ArrayList<>());
+                    freeRowCount = EncodedColumn.BLOCK_ROW_COUNT;
+                }
+                int to = Math.min(slice.count(), from + freeRowCount);
+                blocks.getLast().add(new SliceRange(slice.column(), slice.rowIndexes(), from, to));
+                freeRowCount -= to - from;
+                from = to;
+            }
+        }
+        return blocks;
+    }
+
+    /** Copies each value from its source to the output through a small array. */
+    private ColumnStatistics writeLargeBlock(List<SliceRange> ranges, ByteBuffer directory) throws IOException {
+        LargeBytesBlock block = new LargeBytesBlock(
+                ranges.stream().mapToInt(range -> range.to - range.from).sum(),
+                0,
+                (size, _) -> MemorySegment.ofArray(new byte[(int) size]));
+        for (SliceRange range : ranges) {
+            for (int index = range.from; index < range.to; index++) {
+                int rowIndex = range.rowIndexes[index];
+                block.appendLength(range.column.isNull(rowIndex), range.column.getByteLength(rowIndex));
+            }
+        }
+        long start = position;
+        CheckedOutputStream checked = new CheckedOutputStream(output, new CRC32C());
+        byte[] chunk = new byte[OUTPUT_BUFFER_SIZE];
+        writeSegment(MemorySegment.ofArray(block.copyBitmapAndOffsets()), chunk, checked);
+        for (SliceRange range : ranges) {
+            for (int index = range.from; index < range.to; index++) {
+                MemorySegment value = range.column.readBytes(range.rowIndexes[index]);
+                if (value != null) {
+                    writeSegment(value, chunk, checked);
+                }
+            }
+        }
+        writeSegment(MemorySegment.ofArray(new byte[LargeBytesBlock.PADDING_BYTES]), chunk, checked);
+        FileFormat.writeDirectoryEntry(directory, block.getHeader(), new Extent(start, (int) (position - start), (int)
+                checked.getChecksum().getValue()));
+        return block.getHeader().statistics();
+    }
+
+    private void writeSegment(MemorySegment segment, byte[] chunk, OutputStream target) throws IOException {
+        for (long offset = 0; offset < segment.byteSize(); offset += chunk.length) {
+            int length = (int) Math.min(chunk.length, segment.byteSize() - offset);
+            MemorySegment.copy(segment, Layouts.BYTE, offset, chunk, 0, length);
+            target.write(chunk, 0, length);
+        }
+        position += segment.byteSize();
+    }
+
+    private ColumnStatistics writeBlock(
+            List<SliceRange> ranges, BlockEncoder encoder, VectorBuffer buffer, ByteBuffer directory)
             throws IOException {
+        ranges.forEach(range -> range.column.gather(range.rowIndexes, range.from, range.to, buffer));
         EncodedBlock block = encoder.encodeBlock(buffer.toVector(), buffer.getRowCount());
         buffer.reset();
-        int padding = (int) (-position & (ALIGNMENT - 1));
-        output.write(ZEROS, 0, padding);
-        position += padding;
         FileFormat.writeDirectoryEntry(directory, block.header(), writeExtent(block.data(), block.size()));
         return block.header().statistics();
     }

@@ -1,5 +1,6 @@
 package io.livemirror.core.vector;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,19 @@ public record BytesVector(byte[] data, int[] starts, int[] lengths, boolean @Nul
         implements ColumnVector {
     public byte[] copyValue(int rowIndex) {
         return Arrays.copyOfRange(data, starts[rowIndex], starts[rowIndex] + lengths[rowIndex]);
+    }
+
+    public MemorySegment getSegment(int rowIndex) {
+        return MemorySegment.ofArray(data).asSlice(starts[rowIndex], lengths[rowIndex]);
+    }
+
+    /** Returns the total length of the rows from {@code from} to {@code to}, exclusive. */
+    public long sumLengths(int from, int to) {
+        long byteCount = 0;
+        for (int rowIndex = from; rowIndex < to; rowIndex++) {
+            byteCount += lengths[rowIndex];
+        }
+        return byteCount;
     }
 
     @Override

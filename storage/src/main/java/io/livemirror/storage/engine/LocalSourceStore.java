@@ -2,6 +2,7 @@ package io.livemirror.storage.engine;
 
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.storage.BatchReplay;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
@@ -88,14 +89,17 @@ final class LocalSourceStore implements SourceStore {
     }
 
     @Override
-    public void applyBatch(ChangeBatch batch) {
+    public BatchReplay startBatch(ChangeBatch batch) {
+        BatchReplay replay = tables.startBatch(batch);
         if (++batchCount % OBSERVED_BATCH_INTERVAL != 0) {
-            tables.applyBatch(batch);
-            return;
+            return replay;
         }
-        long transferCount = diskActivity.beginStep();
-        tables.applyBatch(batch);
-        diskActivity.endStep(transferCount);
+        return () -> {
+            long transferCount = diskActivity.beginStep();
+            boolean hasRemainingChanges = replay.applyStep();
+            diskActivity.endStep(transferCount);
+            return hasRemainingChanges;
+        };
     }
 
     @Override
@@ -159,13 +163,28 @@ final class LocalSourceStore implements SourceStore {
         return scheduler.doStep(checkpoints.isCheckpointWaiting());
     }
 
-    /** A store without write buffers has nothing to free, and goes on: its log may hold what others wait for. */
+    /**
+     * A store without write buffers has nothing to free, and goes on: its log may hold what others wait for. One whose
+     * sealed buffers take a quarter of the budget pauses first, so that the others need not.
+     */
     @Override
     public boolean isOverloaded() {
-        return context.budget().getPressure() == Pressure.EXHAUSTED
-                && tables.getTables().stream()
-                        .flatMap(table -> table.getGroups().stream())
-                        .anyMatch(RowGroup::isInMemory);
+        Pressure pressure = context.budget().getPressure();
+        if (!pressure.isAtLeast(Pressure.HIGH)) {
+            return false;
+        }
+        long sealedBytes = 0;
+        for (TableStore table : tables.getTables()) {
+            for (RowGroup group : table.getGroups()) {
+                if (group.isInMemory() && pressure == Pressure.EXHAUSTED) {
+                    return true;
+                }
+                sealedBytes += group.isInMemory() && table.isSealed(group)
+                        ? group.getData().getByteSize()
+                        : 0;
+            }
+        }
+        return sealedBytes > context.configuration().memoryLimitBytes() / 4;
     }
 
     @Override

@@ -78,6 +78,25 @@ public final class MemoryBudget implements AutoCloseable {
         return fraction > 0.85 ? Pressure.HIGH : fraction > 0.65 ? Pressure.MEDIUM : Pressure.LOW;
     }
 
+    /**
+     * Counts a large row while it is copied into a write buffer, if it fits. The caller then passes the same size to
+     * {@link #releaseRow}. Values below the size of a large block stay on the heap, so those must fit its limit too.
+     */
+    public synchronized boolean tryReserveRow(long byteCount, long heapByteCount) {
+        MemoryUsage usage = getUsage();
+        boolean fits =
+                usage.writeBufferBytes() + usage.primaryIndexBytes() + 2 * byteCount < ACCOUNTED_SHARE * limitBytes
+                        && bufferHeapAccount.getUsedBytes() + heapByteCount < bufferHeapLimitBytes;
+        if (fits) {
+            bufferAccount.addHeapBytes(byteCount);
+        }
+        return fits;
+    }
+
+    public void releaseRow(long byteCount) {
+        bufferAccount.addHeapBytes(-byteCount);
+    }
+
     /** Takes one short step of returning unused memory, which a bulk load leaves behind, to the page cache. */
     public void releaseFreePages() {
         pages.releaseFreePages();

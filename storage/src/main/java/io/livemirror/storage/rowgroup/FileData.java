@@ -16,8 +16,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in a mapped data file. Two sections of the file hold their row ids and their schema version. */
@@ -92,14 +92,28 @@ public final class FileData extends RowData {
             System.arraycopy(selection.getRowIds(), 0, rowIds, rowCount, selection.getRowCount());
             rowCount += selection.getRowCount();
         }
-        DataFileWriter writer = new DataFileWriter(output, rowCount);
+        writeFile(
+                output,
+                schema,
+                rowIds,
+                column -> selections.stream()
+                        .map(selection -> new ColumnSlice(
+                                selection.data().loadAdaptedColumn(column),
+                                selection.rowIndexes(),
+                                selection.getRowCount()))
+                        .toList());
+    }
+
+    /** Writes the rows {@code rowIds} as one data file. {@code columnReader} supplies their values. */
+    public static void writeFile(
+            OutputStream output,
+            TableSchema schema,
+            long[] rowIds,
+            Function<ColumnSchema, List<ColumnSlice>> columnReader)
+            throws IOException {
+        DataFileWriter writer = new DataFileWriter(output, rowIds.length);
         for (ColumnSchema column : schema.columns()) {
-            List<ColumnSlice> slices = new ArrayList<>();
-            for (RowSelection selection : selections) {
-                EncodedColumn stored = selection.data().loadAdaptedColumn(column);
-                slices.add(new ColumnSlice(stored, selection.rowIndexes(), selection.getRowCount()));
-            }
-            writer.writeColumn(column.id(), column.type(), slices);
+            writer.writeColumn(column.id(), column.type(), columnReader.apply(column));
         }
         writer.writeSection(ROW_IDS_SECTION, RowIdMap.encodeRowIds(rowIds));
         writer.writeSection(

@@ -2,13 +2,17 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.AppendableColumn;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.storage.memory.MemoryAccount;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.memory.PairArray;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in memory. Full blocks are encoded into pooled pages, so a buffer of fewer rows than a block takes no page. */
@@ -55,6 +59,28 @@ public final class WriteBuffer extends RowData {
             columns[columnIndex].append(vectors[columnIndex], offsets[columnIndex], count);
             totalBytes += columns[columnIndex].getByteSize();
         }
+        recordAppend(count, totalBytes);
+    }
+
+    /** Appends one row, given as a slice of each column. Its long values do not pass through the heap. */
+    public void appendLargeRow(List<ColumnSlice> values) {
+        long totalBytes = 0;
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            AppendableColumn target = columns[columnIndex];
+            ColumnSlice value = values.get(columnIndex);
+            if (target.getType().getPhysicalType() == PhysicalType.LONG) {
+                VectorBuffer buffer = new VectorBuffer(target.getType());
+                value.column().gather(value.rowIndexes(), 0, 1, buffer);
+                target.append(buffer.toVector(), 0, 1);
+            } else {
+                target.appendBytes(value.column().readBytes(value.rowIndexes()[0]));
+            }
+            totalBytes += target.getByteSize();
+        }
+        recordAppend(1, totalBytes);
+    }
+
+    private void recordAppend(int count, long totalBytes) {
         rowCount += count;
         byteSize = totalBytes;
         long heapBytes =

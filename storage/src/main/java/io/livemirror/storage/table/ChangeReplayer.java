@@ -6,10 +6,12 @@ import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,27 +26,55 @@ final class ChangeReplayer {
     /** Partial updates have longer slices, so that more of them share the cost of opening a block. */
     private static final int MAX_SLICE_CHANGE_COUNT = 2048;
 
+    /** A slice ends with the row that takes it above this size. A larger row is a slice of its own. */
+    private static final long SLICE_BYTES = 2 << 20;
+
     private final long[] codes = new long[2 * MAX_SLICE_CHANGE_COUNT];
     private final RowLocator locator = new RowLocator(codes.length);
     /** For each row of the slice, the probe that locates the row that it replaces. */
     private final int[] replacedProbeIndexes = new int[MAX_SLICE_CHANGE_COUNT];
 
-    /** Returns the number of anomalies. */
-    int applyChanges(TableStore table, TableChanges changes, long[] timestamps) {
-        TableReplay replay = new TableReplay(table, changes, timestamps);
-        int changeIndex = 0;
-        while (changeIndex < changes.getChangeCount()) {
-            if (changes.operations()[changeIndex] > Operation.DELETE) {
-                replay.applyTableOperation(changeIndex++);
-            } else {
-                changeIndex = replay.applyOrSkipSlice(changeIndex);
-            }
+    /** For each row of a slice that is measured row by row, an upper bound of its size. */
+    private final long[] rowSizes = new long[MAX_SLICE_CHANGE_COUNT];
+
+    /** The progress through one {@link TableChanges}, which outlives a step. */
+    static final class Progress {
+        final TableStore table;
+        final TableChanges changes;
+        final KeyProbes probes;
+        int changeIndex;
+
+        Progress(TableStore table, TableChanges changes) {
+            this.table = table;
+            this.changes = changes;
+            probes = new KeyProbes(table.getVersion().keyCoder(), changes);
         }
-        return replay.anomalyCount;
+
+        boolean isComplete() {
+            return changeIndex == changes.getChangeCount();
+        }
     }
 
-    /** The progress through one {@link TableChanges}. */
+    /** Applies slices until they have added {@code maxBytes} or the changes end, and returns the added bytes. */
+    long applyChanges(
+            SourceContext context, Progress progress, long[] timestamps, long maxBytes, AtomicLong anomalyCount) {
+        TableReplay replay = new TableReplay(context, progress, timestamps);
+        while (!progress.isComplete() && replay.addedBytes < maxBytes) {
+            if (progress.changes.operations()[progress.changeIndex] > Operation.DELETE) {
+                replay.applyTableOperation(progress.changeIndex++);
+            } else {
+                progress.changeIndex = replay.applyOrSkipSlice(progress.changeIndex);
+            }
+        }
+        if (replay.anomalyCount > 0) {
+            anomalyCount.addAndGet(replay.anomalyCount);
+        }
+        return replay.addedBytes;
+    }
+
+    /** One step through one {@link TableChanges}. */
     private final class TableReplay {
+        private final SourceContext context;
         private final TableStore table;
         private final TableChanges changes;
         private final long[] timestamps;
@@ -53,15 +83,19 @@ final class ChangeReplayer {
         private final KeyProbes probes;
         private @Nullable RowGroup activeGroup;
         private long sliceFirstRowId;
+        private int sliceEndIndex;
         private int anomalyCount;
+        private long addedBytes;
 
-        TableReplay(TableStore table, TableChanges changes, long[] timestamps) {
-            this.table = table;
-            this.changes = changes;
+        TableReplay(SourceContext context, Progress progress, long[] timestamps) {
+            this.context = context;
             this.timestamps = timestamps;
+            table = progress.table;
+            changes = progress.changes;
             recentKeys = table.getRecentKeys();
             timeline = table.getTimeline();
-            probes = new KeyProbes(table.getVersion().keyCoder(), changes, codes);
+            probes = progress.probes;
+            probes.setCodes(codes);
         }
 
         void applyTableOperation(int changeIndex) {
@@ -83,38 +117,111 @@ final class ChangeReplayer {
         /** Applies the row changes from {@code startIndex} whose rows fit the write buffer, and returns their end. */
         int applyOrSkipSlice(int startIndex) {
             boolean isLost = table.getCurrentEpoch().isLost();
-            int endIndex = prepareSlice(startIndex, isLost);
+            sliceEndIndex = prepareSlice(startIndex, isLost);
             if (!isLost) {
                 try {
-                    applySlice(startIndex, endIndex);
-                    return endIndex;
+                    applySlice(startIndex);
+                    return sliceEndIndex;
                 } catch (LivemirrorException e) {
                     table.loseRowsOrThrow(e);
                 }
             }
             table.skipRows(probes.getRowCount(), table.getCurrentEpoch().loading());
-            return endIndex;
+            return sliceEndIndex;
         }
 
-        private void applySlice(int startIndex, int endIndex) {
+        /** Applies the prepared slice, or as much of it as {@link #SLICE_BYTES} allows. */
+        private void applySlice(int startIndex) {
             locator.locateRows(table, probes);
             byte[] operations = changes.operations();
+            int rowCount = probes.getRowCount();
+            long suppliedBytes =
+                    RowSizes.sumSuppliedBytes(changes, probes.getRowStart(), probes.getRowStart() + rowCount);
+            boolean measuresRows = changes.omitted() != null || suppliedBytes > SLICE_BYTES;
+            long sliceBytes = measuresRows ? 0 : suppliedBytes;
             int rowOffset = 0;
-            int oldKeyProbeIndex = probes.getRowCount();
-            for (int changeIndex = startIndex; changeIndex < endIndex; changeIndex++) {
-                long timestamp = timestamps[changes.transactionIndexes()[changeIndex]];
+            int oldKeyProbeIndex = rowCount;
+            int changeIndex = startIndex;
+            for (; changeIndex < sliceEndIndex && sliceBytes <= SLICE_BYTES; changeIndex++) {
                 byte operation = operations[changeIndex];
-                if (operation == Operation.DELETE) {
-                    anomalyCount += deleteKey(oldKeyProbeIndex++, timestamp) ? 0 : 1;
-                } else if (operation == Operation.UPDATE_KEY) {
-                    applyKeyUpdate(oldKeyProbeIndex++, rowOffset++, timestamp);
-                } else {
-                    applyUpsert(operation == Operation.UPDATE, rowOffset++, timestamp);
+                if (measuresRows && operation != Operation.DELETE) {
+                    long rowBytes =
+                            measureRow(rowOffset, operation == Operation.UPDATE_KEY ? oldKeyProbeIndex : rowOffset);
+                    if (rowBytes > SLICE_BYTES) {
+                        if (changeIndex > startIndex) {
+                            break;
+                        }
+                        applyLargeRow(changeIndex, rowBytes);
+                        return;
+                    }
+                    rowSizes[rowOffset] = rowBytes;
+                    sliceBytes += rowBytes;
                 }
+                applyChange(changeIndex, rowOffset, oldKeyProbeIndex);
+                rowOffset += Operation.countRows(operation);
+                oldKeyProbeIndex += Operation.countKeys(operation);
             }
+            endSlice(changeIndex, rowOffset, oldKeyProbeIndex - rowCount, sliceBytes);
             if (rowOffset > 0) {
                 appendRows();
             }
+        }
+
+        private void endSlice(int endIndex, int rowCount, int keyCount, long byteCount) {
+            sliceEndIndex = endIndex;
+            probes.shortenSlice(rowCount, keyCount);
+            addedBytes += byteCount;
+        }
+
+        private void applyChange(int changeIndex, int rowOffset, int oldKeyProbeIndex) {
+            long timestamp = timestamps[changes.transactionIndexes()[changeIndex]];
+            byte operation = changes.operations()[changeIndex];
+            if (operation == Operation.DELETE) {
+                anomalyCount += deleteKey(oldKeyProbeIndex, timestamp) ? 0 : 1;
+            } else if (operation == Operation.UPDATE_KEY) {
+                applyKeyUpdate(oldKeyProbeIndex, rowOffset, timestamp);
+            } else {
+                applyUpsert(operation == Operation.UPDATE, rowOffset, timestamp);
+            }
+        }
+
+        /** Returns an upper bound of the size of a row that replaces the current row of {@code probeIndex}. */
+        private long measureRow(int rowOffset, int probeIndex) {
+            int rowIndex = probes.getRowStart() + rowOffset;
+            long suppliedBytes = RowSizes.sumSuppliedBytes(changes, rowIndex, rowIndex + 1);
+            RowGroup group = isComplete(rowOffset) ? null : locateCurrentRow(probeIndex);
+            if (group == null) {
+                return suppliedBytes;
+            }
+            long replacedOffset = locator.getRowId(probeIndex) - sliceFirstRowId;
+            if (replacedOffset >= 0) {
+                return suppliedBytes + rowSizes[(int) replacedOffset];
+            }
+            try (RowData stored = group.openData()) {
+                return suppliedBytes
+                        + RowSizes.sumOmittedBytes(changes, rowIndex, stored, locator.getRowIndex(probeIndex));
+            }
+        }
+
+        /** Applies only the first change of the prepared slice. */
+        private void applyLargeRow(int changeIndex, long rowBytes) {
+            LargeRowWriter writer = new LargeRowWriter(context, table, rowBytes);
+            try {
+                RowGroup group = table.getActiveGroup();
+                activeGroup = group;
+                applyChange(changeIndex, 0, probes.getRowCount());
+                endSlice(changeIndex + 1, 1, Operation.countKeys(changes.operations()[changeIndex]), rowBytes);
+                try (PartialRowMerger merger = openMerger()) {
+                    writer.writeRow(group, merger.locateValuesOfOnlyRow());
+                }
+                timeline.setNextRowId(sliceFirstRowId + 1);
+            } finally {
+                writer.releaseReservation();
+            }
+        }
+
+        private PartialRowMerger openMerger() {
+            return new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId);
         }
 
         private int prepareSlice(int startIndex, boolean isLost) {
@@ -176,15 +283,17 @@ final class ChangeReplayer {
 
         /** Deletes the row that now has the probe's key, leaves its location in the locator, and returns its id. */
         private long deleteCurrentRow(int probeIndex, long timestamp) {
-            RowGroup group = locator.getGroup(probeIndex);
-            if (group == null || !group.isLive(locator.getRowIndex(probeIndex))) {
-                group = locateSliceRow(probeIndex);
-                if (group == null) {
-                    return RecentKeyTable.NO_ROW;
-                }
+            RowGroup group = locateCurrentRow(probeIndex);
+            if (group == null) {
+                return RecentKeyTable.NO_ROW;
             }
             group.deleteRow(locator.getRowIndex(probeIndex), timestamp);
             return locator.getRowId(probeIndex);
+        }
+
+        private @Nullable RowGroup locateCurrentRow(int probeIndex) {
+            RowGroup group = locator.getGroup(probeIndex);
+            return group != null && group.isLive(locator.getRowIndex(probeIndex)) ? group : locateSliceRow(probeIndex);
         }
 
         /** Looks for a row that an earlier change of this slice inserted. */
@@ -237,8 +346,7 @@ final class ChangeReplayer {
             int[] offsets = new int[vectors.length];
             Arrays.fill(offsets, probes.getRowStart());
             if (changes.omitted() != null) {
-                try (var merger =
-                        new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId)) {
+                try (PartialRowMerger merger = openMerger()) {
                     vectors = merger.completeColumns(offsets);
                 }
             }

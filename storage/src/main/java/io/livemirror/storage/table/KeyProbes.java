@@ -13,16 +13,15 @@ final class KeyProbes {
     private final KeyCoder coder;
     private final ColumnVector[] rowKeys;
     private final ColumnVector[] oldKeys;
-    private final long[] codes;
+    private long[] codes = {};
     private int rowStart;
     private int rowCount;
     private int oldKeyStart;
     private int oldKeyCount;
     private boolean hasHashedCodes;
 
-    KeyProbes(KeyCoder coder, TableChanges changes, long[] codes) {
+    KeyProbes(KeyCoder coder, TableChanges changes) {
         this.coder = coder;
-        this.codes = codes;
         rowKeys = coder.normalizeKeys(
                 coder.selectKeyColumns(changes.rows().columns()), changes.rows().rowCount());
         oldKeys = changes.keys().rowCount() == 0
@@ -39,6 +38,17 @@ final class KeyProbes {
         coder.computeCodes(rowKeys, rowStart, rowCount, codes, 0);
         coder.computeCodes(oldKeys, oldKeyStart, oldKeyCount, codes, rowCount);
         hasHashedCodes = !coder.areAllExact(codes, getProbeCount());
+    }
+
+    /** Ends the slice after its first rows and old keys. Probe indexes of old keys are invalid afterwards. */
+    void shortenSlice(int sliceRowCount, int sliceKeyCount) {
+        rowCount = sliceRowCount;
+        oldKeyCount = sliceKeyCount;
+    }
+
+    /** Sets the array for the codes of later slices, which can run on another thread. */
+    void setCodes(long[] newCodes) {
+        codes = newCodes;
     }
 
     long[] getCodes() {

@@ -1,7 +1,9 @@
 package io.livemirror.storage.table;
 
+import io.livemirror.core.encoding.ConstantColumn;
 import io.livemirror.core.encoding.ScatteredGather;
 import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
@@ -94,6 +96,25 @@ final class PartialRowMerger implements AutoCloseable {
             }
         }
         return vectors;
+    }
+
+    /** Returns where each value of a slice of one row is, without reading any. */
+    List<ColumnSlice> locateValuesOfOnlyRow() {
+        List<ColumnSlice> values = new ArrayList<>();
+        for (ColumnSchema column : changes.schema().columns()) {
+            int columnIndex = values.size();
+            boolean[] omitted = changes.omitted() == null ? null : changes.omitted()[columnIndex];
+            values.add(
+                    omitted != null && omitted[rowStart] && !storedRanges.isEmpty()
+                            ? new ColumnSlice(
+                                    storedRanges.getFirst().data.getAdaptedColumn(column), storedRowIndexes, 1)
+                            : new ColumnSlice(
+                                    ConstantColumn.ofRow(
+                                            column.type(), changes.rows().columns()[columnIndex], rowStart),
+                                    new int[1],
+                                    1));
+        }
+        return values;
     }
 
     /** Collects the supplied and then the stored values, and selects one of them for each row. */

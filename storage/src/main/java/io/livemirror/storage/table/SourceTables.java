@@ -3,10 +3,13 @@ package io.livemirror.storage.table;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.BatchReplay;
 import io.livemirror.storage.SourceStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of one source, and the state that replay derives from its log. For the replay thread. */
 public final class SourceTables {
+    private static final long STEP_BYTES = 2 << 20;
     private static final ThreadLocal<ChangeReplayer> REPLAYERS = ThreadLocal.withInitial(ChangeReplayer::new);
 
     private final SourceContext context;
@@ -99,19 +103,29 @@ public final class SourceTables {
         }
     }
 
-    public void applyBatch(ChangeBatch batch) {
+    public BatchReplay startBatch(ChangeBatch batch) {
         long[] timestamps = batch.header().commitTimestamps();
         checkTimestamps(timestamps);
-        ChangeReplayer replayer = REPLAYERS.get();
-        long batchAnomalyCount = 0;
         TableStore[] batchTables = loadTables(batch.tables());
+        Queue<ChangeReplayer.Progress> pending = new ArrayDeque<>(batchTables.length);
         for (int index = 0; index < batchTables.length; index++) {
-            batchAnomalyCount +=
-                    replayer.applyChanges(batchTables[index], batch.tables().get(index), timestamps);
+            pending.add(new ChangeReplayer.Progress(
+                    batchTables[index], batch.tables().get(index)));
         }
-        if (batchAnomalyCount > 0) {
-            anomalyCount.addAndGet(batchAnomalyCount);
+        return () -> applyStep(pending, timestamps);
+    }
+
+    private boolean applyStep(Queue<ChangeReplayer.Progress> pending, long[] timestamps) {
+        ChangeReplayer replayer = REPLAYERS.get();
+        for (long freeBytes = STEP_BYTES; freeBytes > 0 && !pending.isEmpty(); ) {
+            ChangeReplayer.Progress progress = pending.element();
+            markChanged(progress.table);
+            freeBytes -= replayer.applyChanges(context, progress, timestamps, freeBytes, anomalyCount);
+            if (progress.isComplete()) {
+                pending.remove();
+            }
         }
+        return !pending.isEmpty();
     }
 
     /** A table's objects have left the cache since its last batch, so those of all tables are loaded together. */
@@ -126,7 +140,6 @@ public final class SourceTables {
         }
         for (TableStore table : batchTables) {
             bits += table.touchArrays();
-            markChanged(table);
         }
         for (int index = 0; index < batchTables.length; index++) {
             bits += batchTables[index]

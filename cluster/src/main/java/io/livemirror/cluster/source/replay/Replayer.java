@@ -10,6 +10,7 @@ import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.DecodeArrays;
+import io.livemirror.storage.BatchReplay;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
@@ -42,6 +43,10 @@ final class Replayer implements StoreListener {
     private long appliedIndex;
     private SourceState appliedState = SourceState.INITIAL;
     private boolean checkpointDue;
+    /** How many items of the first queued work have been started, and the rest of the last one's batch. */
+    private int startedItemCount;
+
+    private @Nullable BatchReplay pausedBatch;
 
     /** The cut of the checkpoint that is being written or committed, or -1. */
     private long checkpointCutIndex = -1;
@@ -94,8 +99,8 @@ final class Replayer implements StoreListener {
                         report(() -> listener.onRestored(restored));
                     }
                 });
-            } catch (IOException | RuntimeException e) {
-                report(() -> listener.onFailed(e));
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                reportFailure(e);
             }
         });
     }
@@ -168,20 +173,21 @@ final class Replayer implements StoreListener {
             try {
                 step.accept(openStore);
                 advance(openStore);
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | OutOfMemoryError e) {
                 // The store may hold a part of a transaction, so its watermark must not advance again.
                 closeStore();
-                report(() -> listener.onFailed(e));
+                reportFailure(e);
             }
         });
     }
 
     private void advance(SourceStore openStore) {
         if (!queuedWork.isEmpty() && !openStore.isOverloaded()) {
-            applyWork(openStore, queuedWork.remove());
+            applyWork(openStore, queuedWork.element());
         }
         if (checkpointDue
                 && checkpointCutIndex < 0
+                && startedItemCount == 0
                 && !appliedState.insideTransaction()
                 && openStore.startCheckpoint()) {
             checkpointCutIndex = appliedIndex;
@@ -191,13 +197,23 @@ final class Replayer implements StoreListener {
         }
     }
 
+    /** Continues {@code work} until it ends, a batch needs another step, or the store is overloaded. */
     private void applyWork(SourceStore openStore, Work work) {
-        for (Item item : work.items()) {
+        if (pausedBatch != null && !pausedBatch.applyStep()) {
+            pausedBatch = null;
+        }
+        while (pausedBatch != null || startedItemCount < work.items().size()) {
+            if (pausedBatch != null || (startedItemCount > 0 && openStore.isOverloaded())) {
+                return;
+            }
+            Item item = work.items().get(startedItemCount++);
             if (item.prefetch() != null) {
                 item.prefetch().install();
             }
             applyItem(openStore, item);
         }
+        queuedWork.remove();
+        startedItemCount = 0;
         SourceState state = work.state();
         openStore.advanceWatermark(
                 state.finished() ? Long.MAX_VALUE : state.progress().watermarkMicros());
@@ -210,9 +226,14 @@ final class Replayer implements StoreListener {
         switch (item.entry()) {
             case SourceEntry.Changes changes -> {
                 if (changes.startIndex() < changes.endIndex()) {
-                    openStore.applyBatch(decodeBody(openStore, item)
+                    BatchReplay replay = openStore.startBatch(decodeBody(openStore, item)
                             .slice(changes.startIndex(), changes.endIndex())
                             .raiseTimestamps(changes.timestampFloor()));
+                    if (replay.applyStep()) {
+                        pausedBatch = replay;
+                        // The batch keeps its arrays, which this thread's next batch would overwrite.
+                        DECODE_ARRAYS.remove();
+                    }
                 }
             }
             case SourceEntry.Tables tables -> {
@@ -257,10 +278,16 @@ final class Replayer implements StoreListener {
     private void closeStore() {
         closed = true;
         queuedWork.clear();
+        pausedBatch = null;
         if (store != null) {
             store.close();
             store = null;
         }
+    }
+
+    private void reportFailure(Throwable cause) {
+        report(() ->
+                listener.onFailed(cause instanceof Exception exception ? exception : new IllegalStateException(cause)));
     }
 
     private void report(Runnable event) {
