@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -21,6 +22,7 @@ public record Catalog(
         long version,
         long definitionVersion,
         String clusterId,
+        ClusterIdentity identity,
         int nextId,
         int servingReplicaCount,
         List<String> schemaNames,
@@ -37,6 +39,8 @@ public record Catalog(
     private static final int MIN_LOG_REPLICA_COUNT = 3;
 
     public Catalog {
+        // Format version 1 has no identity.
+        identity = Objects.requireNonNullElse(identity, ClusterIdentity.createInitial(clusterId));
         schemaNames = List.copyOf(schemaNames);
         tables = copyMap(tables);
         sources = copyMap(sources);
@@ -52,6 +56,7 @@ public record Catalog(
                 1,
                 1,
                 clusterId,
+                ClusterIdentity.createInitial(clusterId),
                 2,
                 DEFAULT_SERVING_REPLICA_COUNT,
                 List.of(TableSchema.DEFAULT_SCHEMA_NAME),

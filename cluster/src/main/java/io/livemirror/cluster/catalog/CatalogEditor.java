@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the catalog version that follows another. A put adds a definition or replaces the one with its id. */
@@ -15,6 +16,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, ViewDefinition> views;
     private final SortedMap<Integer, RoleDefinition> roles;
     private final SortedMap<Integer, NodeDefinition> nodes;
+    private ClusterIdentity identity;
     private int nextId;
     private int servingReplicaCount;
 
@@ -26,13 +28,14 @@ public final class CatalogEditor {
         views = new TreeMap<>(base.views());
         roles = new TreeMap<>(base.roles());
         nodes = new TreeMap<>(base.nodes());
+        identity = base.identity();
         nextId = base.nextId();
         servingReplicaCount = base.servingReplicaCount();
     }
 
     /** Returns the catalog with the edits so far, and the version of the base. */
     public Catalog getCatalog() {
-        return buildVersion(base.version(), base.definitionVersion());
+        return buildVersion(base.version(), base.definitionVersion(), identity);
     }
 
     public int allocateId() {
@@ -89,6 +92,10 @@ public final class CatalogEditor {
         nodes.remove(nodeId);
     }
 
+    public void updateIdentity(UnaryOperator<ClusterIdentity> update) {
+        identity = update.apply(identity);
+    }
+
     public void setServingReplicaCount(int count) {
         servingReplicaCount = count;
     }
@@ -99,11 +106,13 @@ public final class CatalogEditor {
             return base;
         }
         long version = base.version() + 1;
-        return buildVersion(version, changesOnlyPlacement() ? base.definitionVersion() : version);
+        return buildVersion(
+                version, changesOnlyPlacement() ? base.definitionVersion() : version, identity.withNextVersionId());
     }
 
     private boolean changesOnlyPlacement() {
         CatalogEditor moved = new CatalogEditor(base);
+        moved.identity = identity;
         moved.nodes.clear();
         moved.nodes.putAll(nodes);
         moved.sources.replaceAll((id, source) ->
@@ -111,11 +120,12 @@ public final class CatalogEditor {
         return moved.getCatalog().equals(getCatalog());
     }
 
-    private Catalog buildVersion(long version, long definitionVersion) {
+    private Catalog buildVersion(long version, long definitionVersion, ClusterIdentity versionIdentity) {
         return new Catalog(
                 version,
                 definitionVersion,
                 base.clusterId(),
+                versionIdentity,
                 nextId,
                 servingReplicaCount,
                 schemaNames,

@@ -2,30 +2,54 @@ package io.livemirror.cluster.catalog;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.Disk;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** A node's view of the catalog. Any node can update it; put-if-absent of the next version orders the updates. */
+/**
+ * A node's view of the catalog. Any node can update it; put-if-absent of the next version orders the updates. A node
+ * syncs each version to its own disk before it acts on it, so its log never refers to a version that it cannot repair.
+ */
 public final class CatalogService {
     private final CatalogStore store;
+    private final @Nullable Path localFile;
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
     private volatile LongConsumer announcer = _ -> {};
     private volatile Catalog catalog;
 
-    /** Loads the newest catalog, after creating the first one if the object store is empty. */
+    /** Creates a service that keeps no local copy. */
     public CatalogService(ObjectStore objectStore) throws IOException {
+        this(objectStore, null);
+    }
+
+    /** Loads the newest catalog from the object store or {@code localFile}, or creates the first if neither has one. */
+    public CatalogService(ObjectStore objectStore, @Nullable Path localFile) throws IOException {
         store = new CatalogStore(objectStore);
-        if (store.findNewestVersion() == 0) {
+        this.localFile = localFile;
+        Catalog known = localFile == null ? null : readLocalCopy(localFile);
+        if (known == null && store.findNewestVersion() == 0) {
+            // Another node may have created the catalog since it was listed, and always does so before other objects.
+            if (!objectStore.list("sources/").isEmpty() && store.findNewestVersion() == 0) {
+                throw new LivemirrorException(
+                        SqlState.DATA_CORRUPTED,
+                        "object_store has data files and no catalog. Start a node that has its data_directory, or finish `livemirror restore`");
+            }
             store.create(Catalog.createInitial(UUID.randomUUID().toString()));
         }
-        catalog = store.read(store.findNewestVersion());
+        catalog = store.readNewest(known);
+        store.recordOwner(catalog.clusterId());
+        writeLocalCopy(localFile, catalog);
     }
 
     /** Returns the newest version that this node knows. Never blocks. */
@@ -35,7 +59,6 @@ public final class CatalogService {
 
     /** Reads any newer version from the object store, and returns the newest. */
     public Catalog refresh() {
-        lock.lock();
         try {
             Catalog newer = store.readNewerThan(catalog.version());
             if (newer != null) {
@@ -44,8 +67,18 @@ public final class CatalogService {
             return catalog;
         } catch (IOException e) {
             throw createUnavailable(e);
-        } finally {
-            lock.unlock();
+        }
+    }
+
+    /** Stores this node's version again if it is the newest, and the object store has lost or damaged it. */
+    public void repairStore() {
+        try {
+            Catalog known = catalog;
+            if (!store.containsCatalog(known)) {
+                publish(store.readNewest(known));
+            }
+        } catch (IOException e) {
+            throw createUnavailable(e);
         }
     }
 
@@ -69,9 +102,20 @@ public final class CatalogService {
         announcer = versionAnnouncer;
     }
 
+    /** Adopts a stored version unless a newer one is known. It does not wait for calls to the object store. */
+    synchronized void publish(Catalog stored) {
+        if (stored.version() > catalog.version()) {
+            CatalogStore.checkSameHistory(catalog, stored);
+            writeLocalCopy(localFile, stored);
+            catalog = stored;
+            listeners.forEach(listener -> listener.accept(stored));
+        }
+    }
+
     private Catalog storeEdit(Consumer<CatalogEditor> edit) {
         lock.lock();
         try {
+            repairStore();
             while (true) {
                 Catalog base = refresh();
                 CatalogEditor editor = new CatalogEditor(base);
@@ -82,6 +126,7 @@ public final class CatalogService {
                 }
                 if (store.create(edited)) {
                     publish(edited);
+                    store.writeTombstones(edited.version());
                     return edited;
                 }
             }
@@ -92,11 +137,22 @@ public final class CatalogService {
         }
     }
 
-    /** Adopts a stored version unless a newer one is known. It does not wait for calls to the object store. */
-    synchronized void publish(Catalog stored) {
-        if (stored.version() > catalog.version()) {
-            catalog = stored;
-            listeners.forEach(listener -> listener.accept(stored));
+    private static @Nullable Catalog readLocalCopy(Path file) throws IOException {
+        try {
+            return Files.exists(file) ? CatalogStore.decodeCatalog(Files.readAllBytes(file), file.toString()) : null;
+        } catch (LivemirrorException e) {
+            LoggerFactory.getLogger(CatalogService.class).warn("Ignoring the local catalog: {}", e.getMessage());
+            return null;
+        }
+    }
+
+    private static void writeLocalCopy(@Nullable Path file, Catalog catalog) {
+        try {
+            if (file != null) {
+                Disk.LOCAL.replaceFile(file, CatalogStore.encodeCatalog(catalog));
+            }
+        } catch (IOException e) {
+            throw new LivemirrorException(SqlState.IO_ERROR, "cannot write %s: %s".formatted(file, e), e);
         }
     }
 

@@ -11,15 +11,28 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads and writes catalog versions: a 4-byte format version, the CRC-32C of the rest, and the catalog as JSON. */
-final class CatalogStore {
-    private static final int FORMAT_VERSION = 1;
+/**
+ * Reads and writes catalog versions: a 4-byte format version, the CRC-32C of the rest, and the catalog as JSON.
+ *
+ * <p>A replaced version is overwritten with a <em>tombstone</em>, which is only the header. It is not deleted, because a
+ * stale node could then create it again. A tombstone also proves that a later version was written.
+ */
+public final class CatalogStore {
+    /** The prefix of the one object that names the cluster of this store. */
+    public static final String OWNER_PREFIX = "owner/";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStore.class);
+    private static final int FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final String KEY_PREFIX = "catalog/";
+    private static final Pattern KEY_PATTERN = Pattern.compile(KEY_PREFIX + "\\d{12}");
+    private static final MemorySegment TOMBSTONE = MemorySegment.ofArray(prependHeader(new byte[0]));
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .visibility(PropertyAccessor.ALL, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
@@ -28,61 +41,201 @@ final class CatalogStore {
 
     private final ObjectStore objectStore;
 
-    CatalogStore(ObjectStore objectStore) {
+    public CatalogStore(ObjectStore objectStore) {
         this.objectStore = objectStore;
     }
 
+    public static byte[] encodeCatalog(Catalog catalog) throws IOException {
+        return prependHeader(MAPPER.writeValueAsBytes(catalog));
+    }
+
+    /** Decodes a version. {@code key} names {@code content} in errors. */
+    public static Catalog decodeCatalog(byte[] content, String key) throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(content);
+        if (content.length <= HEADER_BYTES || header.getInt(Integer.BYTES) != computeChecksum(content)) {
+            throw new LivemirrorException(SqlState.DATA_CORRUPTED, "the checksum of object %s is wrong".formatted(key));
+        }
+        int formatVersion = header.getInt(0);
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "object %s has format version %d, and this release reads versions 1 to %d"
+                            .formatted(key, formatVersion, FORMAT_VERSION));
+        }
+        return MAPPER.readValue(content, HEADER_BYTES, content.length - HEADER_BYTES, Catalog.class);
+    }
+
+    /** Returns false if another node has written this version. */
+    public boolean create(Catalog catalog) throws IOException {
+        return objectStore.putIfAbsent(formatKey(catalog.version()), MemorySegment.ofArray(encodeCatalog(catalog)));
+    }
+
+    /** Marks the store as that of {@code clusterId}, which stays recognizable if every catalog object is lost. */
+    void recordOwner(String clusterId) throws IOException {
+        objectStore.putIfAbsent(OWNER_PREFIX + clusterId, TOMBSTONE);
+    }
+
     /** Returns 0 if there is no catalog. */
-    long findNewestVersion() throws IOException {
-        List<String> keys = objectStore.list(KEY_PREFIX);
-        return keys.isEmpty() ? 0 : Long.parseLong(keys.getLast().substring(KEY_PREFIX.length()));
+    public long findNewestVersion() throws IOException {
+        return objectStore.list(KEY_PREFIX).stream()
+                .filter(KEY_PATTERN.asMatchPredicate())
+                .mapToLong(key -> Long.parseLong(key.substring(KEY_PREFIX.length())))
+                .max()
+                .orElse(0);
     }
 
     /** Returns the newest catalog if it is newer than {@code version}. */
     @Nullable
     Catalog readNewerThan(long version) throws IOException {
         Catalog newest = null;
-        try {
-            for (long next = version + 1; ; next++) {
-                newest = read(next);
+        for (long next = version + 1; ; next++) {
+            try {
+                newest = findCatalog(next);
+            } catch (NoSuchFileException e) {
+                return newest;
             }
-        } catch (NoSuchFileException e) {
-            return newest;
+            if (newest == null) {
+                return readNewest(null);
+            }
         }
     }
 
-    Catalog read(long version) throws IOException {
+    /** Returns whether the store has {@code catalog}, undamaged. */
+    boolean containsCatalog(Catalog catalog) throws IOException {
+        try {
+            return catalog.equals(findCatalog(catalog.version()));
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /**
+     * Returns the newest catalog. If that is {@code known}, a node's own copy, and the store has lost or damaged it, this
+     * stores it again. Throws {@link SqlState#DATA_CORRUPTED} if only another node's copy can repair the store.
+     */
+    Catalog readNewest(@Nullable Catalog known) throws IOException {
+        while (true) {
+            long version = findNewestVersion();
+            Catalog stored = version == 0 ? null : findCatalog(version);
+            if (stored == null && known != null) {
+                checkOwner(known);
+            }
+            if (stored != null && known != null) {
+                checkSameHistory(known, stored);
+            }
+            if (stored != null && (known == null || version >= known.version())) {
+                return stored;
+            }
+            long neededVersion = stored == null && isTombstone(version) ? version + 1 : version;
+            if (findNewestVersion() != version) {
+                continue;
+            }
+            if (known == null || known.version() < neededVersion) {
+                throw describeLoss(version, neededVersion);
+            }
+            if (known.version() == version) {
+                objectStore.put(formatKey(version), MemorySegment.ofArray(encodeCatalog(known)));
+            } else if (!create(known)) {
+                continue;
+            }
+            LOGGER.warn("Repaired object {}, which was missing or damaged", formatKey(known.version()));
+            writeTombstones(known.version());
+            return known;
+        }
+    }
+
+    /** Overwrites the versions before {@code newestVersion}, oldest first, so that a later call finishes a failed one. */
+    void writeTombstones(long newestVersion) {
+        try {
+            long version = newestVersion - 1;
+            while (version > 1 && !isTombstone(version - 1)) {
+                version--;
+            }
+            for (; version > 0 && version < newestVersion; version++) {
+                writeTombstone(version);
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot erase the catalog versions before {}: {}", newestVersion, e.toString());
+        }
+    }
+
+    public void writeTombstone(long version) throws IOException {
+        objectStore.put(formatKey(version), TOMBSTONE);
+    }
+
+    /** Throws {@link SqlState#CONFIG_FILE_ERROR} unless one of the two catalogs was derived from the other. */
+    static void checkSameHistory(Catalog known, Catalog stored) {
+        Catalog older = known.version() <= stored.version() ? known : stored;
+        Catalog newer = known.version() <= stored.version() ? stored : known;
+        String ancestorId = newer.identity().findVersionId(newer.version() - older.version());
+        boolean isDerived = ancestorId != null
+                ? ancestorId.equals(older.identity().findVersionId(0))
+                : older.identity().incarnationId().equals(newer.identity().incarnationId())
+                        && older.nextId() <= newer.nextId();
+        if (!isDerived) {
+            throw new LivemirrorException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    ("data_directory has catalog version %d of cluster %s, and object_store has version %d of cluster %s,"
+                                    + " which has another history. Correct object_store, or start with an empty data_directory")
+                            .formatted(
+                                    known.version(),
+                                    known.identity().incarnationId(),
+                                    stored.version(),
+                                    stored.identity().incarnationId()));
+        }
+    }
+
+    /** Keeps a node from repairing a store that is not its own, such as an empty mount point. */
+    private void checkOwner(Catalog known) throws IOException {
+        if (!objectStore.list(OWNER_PREFIX).contains(OWNER_PREFIX + known.clusterId())) {
+            throw new IOException("object_store has no catalog of cluster %s, to which data_directory belongs"
+                    .formatted(known.clusterId()));
+        }
+    }
+
+    /** Returns null for a tombstone or an unreadable version. */
+    private @Nullable Catalog findCatalog(long version) throws IOException {
+        try {
+            return readCatalog(version);
+        } catch (LivemirrorException e) {
+            return null;
+        }
+    }
+
+    private Catalog readCatalog(long version) throws IOException {
         String key = formatKey(version);
         return decodeCatalog(objectStore.get(key), key);
     }
 
-    /** Decodes a version. {@code key} names {@code content} in errors. */
-    static Catalog decodeCatalog(byte[] content, String key) throws IOException {
-        ByteBuffer header = ByteBuffer.wrap(content);
-        if (content.length < HEADER_BYTES || header.getInt(Integer.BYTES) != computeChecksum(content)) {
-            throw new LivemirrorException(SqlState.DATA_CORRUPTED, "the checksum of object %s is wrong".formatted(key));
+    private boolean isTombstone(long version) throws IOException {
+        try {
+            return TOMBSTONE.mismatch(MemorySegment.ofArray(objectStore.get(formatKey(version)))) < 0;
+        } catch (NoSuchFileException e) {
+            return false;
         }
-        if (header.getInt(0) != FORMAT_VERSION) {
-            throw new LivemirrorException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "object %s has format version %d, and this release reads version %d"
-                            .formatted(key, header.getInt(0), FORMAT_VERSION));
-        }
-        return MAPPER.readValue(content, HEADER_BYTES, content.length - HEADER_BYTES, Catalog.class);
     }
 
-    /** Returns false if another node has written this version. */
-    boolean create(Catalog catalog) throws IOException {
-        return objectStore.putIfAbsent(formatKey(catalog.version()), MemorySegment.ofArray(encodeCatalog(catalog)));
+    private LivemirrorException describeLoss(long newestVersion, long neededVersion) throws IOException {
+        try {
+            var _ = readCatalog(newestVersion);
+        } catch (LivemirrorException e) {
+            if (!e.isCorruption()) {
+                return e;
+            }
+        }
+        return new LivemirrorException(
+                SqlState.DATA_CORRUPTED,
+                "object %s %s. A node that has this catalog version in its data_directory repairs it, so start the other nodes"
+                        .formatted(
+                                formatKey(neededVersion),
+                                neededVersion == newestVersion ? "has a wrong checksum" : "is missing"));
     }
 
-    static byte[] encodeCatalog(Catalog catalog) throws IOException {
-        byte[] json = MAPPER.writeValueAsBytes(catalog);
+    private static byte[] prependHeader(byte[] json) {
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + json.length)
                 .putInt(0, FORMAT_VERSION)
                 .put(HEADER_BYTES, json);
-        content.putInt(Integer.BYTES, computeChecksum(content.array()));
-        return content.array();
+        return content.putInt(Integer.BYTES, computeChecksum(content.array())).array();
     }
 
     private static int computeChecksum(byte[] content) {

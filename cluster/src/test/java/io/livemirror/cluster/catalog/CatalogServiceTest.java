@@ -9,10 +9,12 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CatalogServiceTest {
     private final MemoryObjectStore store = new MemoryObjectStore();
@@ -61,6 +63,82 @@ class CatalogServiceTest {
                 .parallel()
                 .forEach(index -> nodes.get(index % 3).update(editor -> editor.addSchema("s" + index)));
         assertThat(nodes.getFirst().refresh().schemaNames()).hasSize(91);
+    }
+
+    @Test
+    void onlyTheNewestVersionTakesSpaceAndAStaleNodeStillFindsIt() throws IOException {
+        CatalogService stale = new CatalogService(store);
+        addSchemas(new CatalogService(store), "a", "b", "c");
+
+        assertThat(stale.update(editor -> editor.addSchema("d")).schemaNames()).contains("a", "b", "c", "d");
+        List<String> keys = store.list("catalog/");
+        assertThat(keys).hasSize(5);
+        for (String key : keys.subList(0, 4)) {
+            assertThat(store.get(key)).hasSize(8);
+        }
+    }
+
+    @Test
+    void missingNewestVersionIsRefusedUntilANodeWithACopyStarts(@TempDir Path directory) throws IOException {
+        Path localFile = directory.resolve("catalog");
+        Catalog expected = addSchemas(new CatalogService(store, localFile), "a", "b");
+        store.delete(store.list("catalog/").getLast());
+
+        assertThatThrownBy(() -> new CatalogService(store)).hasMessageContaining("catalog/000000000003 is missing");
+        assertThat(new CatalogService(store, localFile).getCatalog()).isEqualTo(expected);
+        assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
+    }
+
+    @Test
+    void runningNodeRepairsADamagedVersionAndAWhollyLostCatalog() throws IOException {
+        CatalogService running = new CatalogService(store);
+        Catalog expected = addSchemas(running, "a");
+        store.put(store.list("catalog/").getLast(), MemorySegment.ofArray(new byte[100]));
+        running.repairStore();
+        assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
+
+        store.list("catalog/").forEach(store::delete);
+        store.put("sources/2/1-1.flush", MemorySegment.ofArray(new byte[1]));
+        assertThatThrownBy(() -> new CatalogService(store)).hasMessageContaining("data files and no catalog");
+        running.repairStore();
+        assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
+    }
+
+    @Test
+    void nodeRefusesAStoreThatWasRolledBackAndChangedWithoutIt(@TempDir Path directory) throws IOException {
+        Path localFile = directory.resolve("catalog");
+        CatalogService node = new CatalogService(store, localFile);
+        String firstKey = store.list("catalog/").getFirst();
+        byte[] firstVersion = store.get(firstKey);
+        addSchemas(node, "a", "b");
+        store.list("catalog/").forEach(store::delete);
+        store.put(firstKey, MemorySegment.ofArray(firstVersion));
+
+        // The other history is shorter, as long, and then longer.
+        for (String name : List.of("x", "y", "z")) {
+            Catalog expected = addSchemas(new CatalogService(store), name);
+            assertThatThrownBy(() -> new CatalogService(store, localFile)).hasMessageContaining("another history");
+            assertThatThrownBy(() -> addSchemas(node, "c")).hasMessageContaining("another history");
+            assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void nodeWritesNothingToAnEmptyStoreThatIsNotItsOwn(@TempDir Path directory) throws IOException {
+        Path localFile = directory.resolve("catalog");
+        addSchemas(new CatalogService(store, localFile), "a");
+        MemoryObjectStore other = new MemoryObjectStore();
+
+        assertThatThrownBy(() -> new CatalogService(other, localFile))
+                .hasMessageContaining("has no catalog of cluster");
+        assertThat(other.list("")).isEmpty();
+    }
+
+    private static Catalog addSchemas(CatalogService catalogs, String... names) {
+        for (String name : names) {
+            catalogs.update(editor -> editor.addSchema(name));
+        }
+        return catalogs.getCatalog();
     }
 
     @Test

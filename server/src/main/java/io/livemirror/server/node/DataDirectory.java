@@ -1,17 +1,17 @@
 package io.livemirror.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.UUID;
 
 /** A node's data directory, locked against a second process and bound to one node of one cluster. */
 final class DataDirectory implements AutoCloseable {
@@ -27,6 +27,10 @@ final class DataDirectory implements AutoCloseable {
             lockFile.close();
             throw new LivemirrorException(SqlState.OBJECT_IN_USE, "another process uses data_directory " + root);
         }
+        // A start that was refused does not bind the directory to that cluster.
+        if (!Files.exists(root.resolve("identity"))) {
+            Files.deleteIfExists(getCatalogFile());
+        }
     }
 
     /** Records the owner of a new directory, and refuses a directory that has another owner. */
@@ -34,16 +38,40 @@ final class DataDirectory implements AutoCloseable {
         Path file = root.resolve("identity");
         String expected = "format_version=%d cluster_id=%s node_id=%d".formatted(FORMAT_VERSION, clusterId, nodeId);
         if (!Files.exists(file)) {
-            Path temporaryFile =
-                    Files.writeString(root.resolve("identity.tmp"), expected + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            writeLine(file, expected);
         }
         String actual = Files.readString(file).strip();
         if (!actual.equals(expected)) {
+            // The directory of an earlier release had no catalog of its own, and must not keep that of another cluster.
+            if (!actual.contains(clusterId)) {
+                Files.deleteIfExists(getCatalogFile());
+            }
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
                     "data_directory %s has %s, but node_id and object_store give %s".formatted(root, actual, expected));
         }
+    }
+
+    /** Returns the file with this node's copy of the catalog. */
+    Path getCatalogFile() {
+        return root.resolve("catalog");
+    }
+
+    Path getLogDirectory() throws IOException {
+        return resolve("log");
+    }
+
+    boolean hasLog() throws IOException {
+        return !Disk.LOCAL.listFiles(getLogDirectory()).isEmpty();
+    }
+
+    /** Returns an id that is new if the log is lost. It includes an inode number, so a copy of the directory has another. */
+    String assignDiskId() throws IOException {
+        Path file = root.resolve("disk-id");
+        if (!Files.exists(file) || !hasLog()) {
+            writeLine(file, UUID.randomUUID().toString());
+        }
+        return Files.readString(file).strip() + "/" + Files.getAttribute(file, "unix:ino");
     }
 
     /** Returns a subdirectory, after creating it if needed. */
@@ -54,5 +82,9 @@ final class DataDirectory implements AutoCloseable {
     @Override
     public void close() throws IOException {
         lockFile.close();
+    }
+
+    private static void writeLine(Path file, String line) throws IOException {
+        Disk.LOCAL.replaceFile(file, (line + "\n").getBytes(UTF_8));
     }
 }

@@ -3,8 +3,11 @@ package io.livemirror.server.node;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.identity.NodeIdentity;
+import io.livemirror.cluster.identity.NodeRegistration;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.query.QueryService;
@@ -21,6 +24,7 @@ import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.objectstore.ObjectStoreCheck;
 import io.livemirror.objectstore.S3ObjectStore;
+import io.livemirror.objectstore.S3Settings;
 import io.livemirror.pgwire.server.PgwireOptions;
 import io.livemirror.pgwire.server.PgwireServer;
 import io.livemirror.protocol.transport.PeerSettings;
@@ -42,6 +46,8 @@ import io.livemirror.system.NodeResources;
 import io.livemirror.system.SqlEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -101,15 +107,21 @@ final class Node {
         LOGGER.info("Node {} is starting", config.node().id());
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
         ObjectStore objectStore = openObjectStore(directory);
-        CatalogService catalogs = new CatalogService(objectStore);
+        CatalogService catalogs = NodeRegistration.openCatalog(objectStore, directory.getCatalogFile());
+        NodeRegistration registration = addService(new NodeRegistration(
+                catalogs,
+                objectStore,
+                new NodeIdentity(
+                        config.node(), directory.assignDiskId(), directory.hasLog(), describeStoreLocation())));
         directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
         Transport transport = startTransport(catalogs);
         addService(CatalogPropagator.start(catalogs, transport));
-        registerNode(catalogs);
+        setFirstPassword(catalogs);
+        registration.registerNode(fatalErrorHandler);
 
         StorageEngine storage = openStorage(directory, objectStore);
         SourceHost host = addService(SourceHost.start(
-                SourceHostOptions.createDefault(directory.resolve("log"), config.logBudgetBytes()),
+                SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes()),
                 transport,
                 catalogs,
                 storage,
@@ -157,9 +169,19 @@ final class Node {
         return objectStore;
     }
 
+    /** An inode number stays the same when a directory is renamed or mounted elsewhere, and differs in a copy. */
+    private String describeStoreLocation() throws IOException {
+        S3Settings s3 = config.s3();
+        if (s3 != null) {
+            return s3.endpoint() == null ? s3.toString() : s3 + " at " + s3.endpoint();
+        }
+        Path marker = Objects.requireNonNull(config.objectDirectory()).resolve(CatalogStore.OWNER_PREFIX);
+        return "directory with inode " + Files.getAttribute(marker, "unix:ino");
+    }
+
     private Transport startTransport(CatalogService catalogs) throws IOException {
         PeerSettings settings = new PeerSettings(
-                catalogs.getCatalog().clusterId(),
+                catalogs.getCatalog().identity().incarnationId(),
                 config.node().id(),
                 config.createListenAddress(config.node().peerPort()),
                 nodeId -> findPeerAddress(catalogs.getCatalog(), nodeId),
@@ -175,19 +197,14 @@ final class Node {
                         nodeId, peer == null ? null : InetSocketAddress.createUnresolved(peer.host(), peer.peerPort()));
     }
 
-    /** Adds this node to the catalog and, in a new secure cluster, gives the administrator its first password. */
-    private void registerNode(CatalogService catalogs) throws IOException {
+    /** In a new secure cluster, gives the administrator its first password. */
+    private void setFirstPassword(CatalogService catalogs) throws IOException {
         RoleDefinition administrator = catalogs.getCatalog().findRole(Catalog.DEFAULT_NAME);
         if (security != null && administrator != null && administrator.scramVerifier() == null) {
             String verifier = ScramVerifier.fromPassword(security.readAdministratorPassword())
                     .format();
             catalogs.update(editor -> editor.putRole(administrator.withScramVerifier(verifier)));
         }
-        catalogs.update(editor -> {
-            NodeDefinition previous =
-                    editor.getCatalog().nodes().get(config.node().id());
-            editor.putNode(config.node().withDraining(previous != null && previous.draining()));
-        });
     }
 
     private StorageEngine openStorage(DataDirectory directory, ObjectStore objectStore) throws IOException {

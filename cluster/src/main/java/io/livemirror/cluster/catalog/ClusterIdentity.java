@@ -1,0 +1,90 @@
+package io.livemirror.cluster.catalog;
+
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tells the state of this cluster from lost, old or copied state.
+ *
+ * @param incarnationId equals the cluster id at first, and changes when a cluster starts on a restored backup or on a
+ *     copy of the object store. Nodes of different incarnations do not connect to each other.
+ * @param storeLocations the names under which nodes have reached this object store; a copy has another
+ * @param disks the data directory of each node that has ever started, by node id
+ * @param versionIds the random ids of the latest catalog versions, newest first, as hexadecimal digits
+ * @param restorePending whether the sources of a restored backup have yet to be placed and started
+ */
+public record ClusterIdentity(
+        String incarnationId,
+        List<String> storeLocations,
+        SortedMap<Integer, NodeDisk> disks,
+        String versionIds,
+        boolean restorePending) {
+    /** A data directory. It has lost what its node had logged for the sources below {@code firstSourceId}. */
+    public record NodeDisk(String id, int firstSourceId) {}
+
+    private static final int VERSION_ID_LENGTH = 8;
+    private static final int MAX_VERSION_ID_COUNT = 256;
+
+    public ClusterIdentity {
+        storeLocations = List.copyOf(storeLocations);
+        disks = Collections.unmodifiableSortedMap(new TreeMap<>(disks));
+    }
+
+    public static ClusterIdentity createInitial(String incarnationId) {
+        return new ClusterIdentity(incarnationId, List.of(), new TreeMap<>(), "", false);
+    }
+
+    /** Returns the identity of a cluster that starts on a copy of this one's object store. */
+    public ClusterIdentity withNewIncarnation() {
+        return new ClusterIdentity(UUID.randomUUID().toString(), List.of(), disks, versionIds, restorePending);
+    }
+
+    public ClusterIdentity withStoreLocation(String location) {
+        List<String> locations = Stream.concat(storeLocations.stream(), Stream.of(location))
+                .distinct()
+                .toList();
+        return new ClusterIdentity(incarnationId, locations, disks, versionIds, restorePending);
+    }
+
+    public ClusterIdentity withDisk(int nodeId, NodeDisk disk) {
+        SortedMap<Integer, NodeDisk> newDisks = new TreeMap<>(disks);
+        newDisks.put(nodeId, disk);
+        return new ClusterIdentity(incarnationId, storeLocations, newDisks, versionIds, restorePending);
+    }
+
+    public ClusterIdentity withRestorePending(boolean isPending) {
+        return new ClusterIdentity(incarnationId, storeLocations, disks, versionIds, isPending);
+    }
+
+    /** Returns whether the data directory of {@code nodeId} was replaced after {@code sourceId} was created. */
+    public boolean hasReplacedDisk(int nodeId, int sourceId) {
+        NodeDisk disk = disks.get(nodeId);
+        return disk != null && sourceId < disk.firstSourceId();
+    }
+
+    ClusterIdentity withNextVersionId() {
+        String ids = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()) + versionIds;
+        return new ClusterIdentity(
+                incarnationId,
+                storeLocations,
+                disks,
+                ids.substring(0, Math.min(ids.length(), MAX_VERSION_ID_COUNT * VERSION_ID_LENGTH)),
+                restorePending);
+    }
+
+    /** Returns the id of the catalog {@code versionCount} versions before this one, or null if it is not recorded. */
+    @Nullable
+    String findVersionId(long versionCount) {
+        long offset = versionCount * VERSION_ID_LENGTH;
+        return offset < versionIds.length()
+                ? versionIds.substring((int) offset, (int) offset + VERSION_ID_LENGTH)
+                : null;
+    }
+}
