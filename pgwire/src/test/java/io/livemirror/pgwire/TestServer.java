@@ -12,6 +12,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DataType;
+import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.log.raft.LogOptions;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
@@ -69,7 +70,8 @@ final class TestServer implements AutoCloseable {
                 storage,
                 Throwable::printStackTrace));
         QueryService queries = addService(QueryService.start(
-                QueryServiceOptions.createDefault(directory.resolve("spill"), MEMORY_BYTES, 4),
+                QueryServiceOptions.createDefault(
+                        SpillSpace.createUnlimited(directory.resolve("spill")), MEMORY_BYTES, MEMORY_BYTES, 4),
                 transport,
                 catalogService::getCatalog,
                 host.getWatermarks(),

@@ -70,7 +70,7 @@ record QueryNode(
         return new QueryRuntime(
                 task,
                 memory.createChild(memoryLimitBytes > 0 ? memoryLimitBytes : options.queryMemoryBytes()),
-                options.spillDirectory(),
+                options.spillSpace(),
                 context,
                 isAggregateCacheEnabled,
                 refresh -> cacheRefresher.scheduleRefresh(this, refresh),

@@ -45,7 +45,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             Supplier<Catalog> newestCatalog,
             ClusterWatermarks watermarks,
             ServingStores stores) {
-        MemoryPool memory = new MemoryPool(options.memoryBytes());
+        MemoryPool memory = new MemoryPool(options.memoryBytes(), options.nativeMemoryBytes());
         node = new QueryNode(
                 options,
                 transport,

@@ -15,6 +15,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DataType;
+import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeBatchCodec;
@@ -94,7 +95,13 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
             storesByNode.put(nodeId, stores);
             serviceOptions.put(
                     nodeId,
-                    new QueryServiceOptions(nodeDirectory.resolve("spill"), 1L << 30, 1L << 29, 3, maxRunningQueries));
+                    new QueryServiceOptions(
+                            SpillSpace.createUnlimited(nodeDirectory.resolve("spill")),
+                            1L << 30,
+                            1L << 30,
+                            1L << 29,
+                            3,
+                            maxRunningQueries));
             startService(nodeId);
         }
     }

@@ -77,7 +77,7 @@ public final class NodeContext implements OperatorContext, AutoCloseable {
 
     @Override
     public SpillFile createSpillFile() {
-        SpillFile file = new SpillFile(runtime.spillDirectory());
+        SpillFile file = new SpillFile(runtime.spillSpace());
         spillFiles.add(file);
         return file;
     }

@@ -3,8 +3,8 @@ package io.livemirror.execution.executor;
 import io.livemirror.execution.aggregate.CacheRefresh;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.execution.scheduler.QueryTask;
-import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record QueryRuntime(
         QueryTask task,
         MemoryPool memory,
-        Path spillDirectory,
+        SpillSpace spillSpace,
         EvaluationContext evaluationContext,
         boolean isAggregateCacheEnabled,
         Consumer<CacheRefresh> cacheRefresher,
@@ -27,7 +27,7 @@ public record QueryRuntime(
         return new QueryRuntime(
                 task,
                 memory,
-                spillDirectory,
+                spillSpace,
                 EvaluationContext.ofTimeZone(evaluationContext.getTimeZone()),
                 isAggregateCacheEnabled,
                 cacheRefresher,

@@ -3,24 +3,45 @@ package io.livemirror.execution.memory;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A limit on reserved heap bytes: a node's budget for all queries, or one query's share of it. Thread-safe. */
+/**
+ * A limit on reserved heap bytes: a node's budget for all queries, or one query's share of it. It has a second pool of the
+ * same kind for native memory. Thread-safe.
+ */
 public final class MemoryPool {
     private final @Nullable MemoryPool parent;
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
 
+    /** Null in a pool that itself counts native memory. */
+    private final @Nullable MemoryPool nativePool;
+
     public MemoryPool(long limitBytes) {
-        this(null, limitBytes);
+        this(limitBytes, limitBytes);
     }
 
-    private MemoryPool(@Nullable MemoryPool parent, long limitBytes) {
+    public MemoryPool(long limitBytes, long nativeLimitBytes) {
+        this(null, limitBytes, new MemoryPool(null, nativeLimitBytes, null));
+    }
+
+    private MemoryPool(@Nullable MemoryPool parent, long limitBytes, @Nullable MemoryPool nativePool) {
+        this.nativePool = nativePool;
         this.parent = parent;
         this.limitBytes = limitBytes;
     }
 
-    /** Returns a pool whose reservations also count against this one. */
+    /** Returns a pool whose reservations also count against this one. It gets the same share of native memory. */
     public MemoryPool createChild(long childLimitBytes) {
-        return new MemoryPool(this, Math.min(childLimitBytes, limitBytes));
+        long childBytes = Math.min(childLimitBytes, limitBytes);
+        return new MemoryPool(
+                this,
+                childBytes,
+                nativePool == null
+                        ? null
+                        : nativePool.createChild((long) ((double) childBytes / limitBytes * nativePool.limitBytes)));
+    }
+
+    public MemoryPool getNativePool() {
+        return nativePool == null ? this : nativePool;
     }
 
     public MemoryReservation createReservation() {

@@ -2,6 +2,8 @@ package io.livemirror.execution.memory;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The heap bytes that one data structure holds, counted against a {@link MemoryPool}. One thread at a time uses it. */
 public final class MemoryReservation implements AutoCloseable {
@@ -9,6 +11,7 @@ public final class MemoryReservation implements AutoCloseable {
     private static final double SPILL_FRACTION = 0.7;
 
     private final MemoryPool pool;
+    private final List<NativeBuffer> nativeBuffers = new ArrayList<>(0);
     private long reservedBytes;
 
     MemoryReservation(MemoryPool pool) {
@@ -38,8 +41,16 @@ public final class MemoryReservation implements AutoCloseable {
         return pool.getLimitBytes();
     }
 
+    /** Returns an empty buffer in the query's native memory. Closing this reservation frees it too. */
+    public NativeBuffer createNativeBuffer() {
+        NativeBuffer buffer = new NativeBuffer(pool.getNativePool().createReservation());
+        nativeBuffers.add(buffer);
+        return buffer;
+    }
+
     @Override
     public void close() {
+        nativeBuffers.forEach(NativeBuffer::close);
         resizeWithin(0, 1);
     }
 

@@ -30,15 +30,18 @@ public final class SpillFile implements AutoCloseable {
     /** Beyond that, writes are synced at this interval, because their writeback in one burst would delay the log's fsync. */
     private static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
+    private final SpillSpace space;
     private final Path directory;
     private final FileChannel channel;
     private final List<Extent> extents = new ArrayList<>();
     private long byteCount;
+    private long reservedBytes;
 
     private record Extent(long position, int length, int checksum) {}
 
-    public SpillFile(Path directory) {
-        this.directory = directory;
+    public SpillFile(SpillSpace space) {
+        this.space = space;
+        directory = space.getDirectory();
         try {
             Files.createDirectories(directory);
             channel = FileChannel.open(
@@ -59,6 +62,8 @@ public final class SpillFile implements AutoCloseable {
         long position;
         int batchIndex;
         synchronized (extents) {
+            space.reserveBytes(content.length);
+            reservedBytes += content.length;
             position = byteCount;
             byteCount += content.length;
             batchIndex = extents.size();
@@ -118,6 +123,10 @@ public final class SpillFile implements AutoCloseable {
 
     @Override
     public void close() {
+        synchronized (extents) {
+            space.releaseBytes(reservedBytes);
+            reservedBytes = 0;
+        }
         try {
             channel.close();
         } catch (IOException e) {

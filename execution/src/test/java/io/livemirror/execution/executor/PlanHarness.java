@@ -10,6 +10,7 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.PlanNode;
@@ -106,8 +107,14 @@ final class PlanHarness implements AutoCloseable, GatewayServices {
         QueryTask task = scheduler.createTask(false);
         MemoryPool memory = new MemoryPool(memoryLimitBytes);
         counters = new PlanCounters();
-        QueryRuntime runtime =
-                new QueryRuntime(task, memory, spillDirectory, EvaluationContext.UTC, false, _ -> {}, counters);
+        QueryRuntime runtime = new QueryRuntime(
+                task,
+                memory,
+                SpillSpace.createUnlimited(spillDirectory),
+                EvaluationContext.UTC,
+                false,
+                _ -> {},
+                counters);
         Throwable failure = CompletableFuture.runAsync(
                         () -> PlanExecutor.executePlan(plan, runtime, this, () -> sink), task::start)
                 .handle((_, error) -> error)

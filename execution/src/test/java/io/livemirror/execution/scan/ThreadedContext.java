@@ -6,6 +6,7 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -91,7 +92,7 @@ public final class ThreadedContext implements OperatorContext, AutoCloseable {
 
     @Override
     public SpillFile createSpillFile() {
-        SpillFile file = new SpillFile(spillDirectory);
+        SpillFile file = new SpillFile(SpillSpace.createUnlimited(spillDirectory));
         spillFiles.add(file);
         return file;
     }

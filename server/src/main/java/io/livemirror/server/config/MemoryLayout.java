@@ -10,8 +10,9 @@ import io.livemirror.core.memory.HeapShare;
  * @param heapBytes the Java heap, which {@link HeapShare} divides
  * @param networkBytes direct buffers of the network and the write-ahead log
  * @param storageBytes write buffers and the hash tables of primary indexes
+ * @param queryBytes the native buffers of queries
  */
-public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes) {
+public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes, long queryBytes) {
     /** Below this, the heap has too little headroom for a burst of catching up. */
     public static final long MIN_TOTAL_BYTES = 1L << 30;
 
@@ -30,7 +31,9 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes)
         long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / 20;
         long networkBytes = Math.min(usableBytes / 10, 512L << 20);
         long heapBytes = Math.max(usableBytes / 2, MIN_HEAP_BYTES);
-        return new MemoryLayout(heapBytes, networkBytes, usableBytes - networkBytes - heapBytes);
+        long nativeBytes = usableBytes - networkBytes - heapBytes;
+        long queryBytes = nativeBytes / 5;
+        return new MemoryLayout(heapBytes, networkBytes, nativeBytes - queryBytes, queryBytes);
     }
 
     /** Refuses a bound that the machine or the process's cgroup, which has {@code availableBytes}, cannot hold. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.log.raft.LogOptions;
 import io.livemirror.objectstore.S3Settings;
 import java.io.IOException;
@@ -35,6 +36,7 @@ public record NodeConfig(
         @Nullable S3Settings s3,
         long memoryBytes,
         long logBudgetBytes,
+        long spillLimitBytes,
         int queryThreadCount,
         @Nullable Path securityDirectory,
         Map<Integer, InetSocketAddress> peerAddresses) {
@@ -59,15 +61,21 @@ public record NodeConfig(
             table.addError(
                     "object_store", "\"%s\" is neither a directory nor s3://BUCKET/PREFIX".formatted(objectStore));
         }
-        S3Settings s3 = readS3(table, isS3 ? objectStore : null);
+        Path dataDirectory = table.getValue("data_directory", directory::resolve, directory);
+        long diskBytes = DiskSpace.measureDirectory(dataDirectory).getTotalBytes();
+        S3Settings s3 = readS3(table, isS3 ? objectStore : null, diskBytes / 2);
         NodeConfig config = new NodeConfig(
                 readNode(table, listenHost),
                 listenHost,
-                table.getValue("data_directory", directory::resolve, directory),
+                dataDirectory,
                 isS3 ? null : directory.resolve(objectStore),
                 s3,
                 table.getValue("memory", NodeConfig::parseMemory, ByteSizes.parse(DEFAULT_MEMORY)),
-                table.getValue("log_budget", NodeConfig::parseLogBudget, LogOptions.DEFAULT_BUDGET_BYTES),
+                table.getValue(
+                        "log_budget",
+                        NodeConfig::parseLogBudget,
+                        Math.clamp(diskBytes / 10, LogOptions.MIN_BUDGET_BYTES, LogOptions.DEFAULT_BUDGET_BYTES)),
+                table.getValue("spill_limit", ByteSizes::parse, diskBytes / 5),
                 table.getInteger(
                         "query_threads",
                         1,
@@ -95,6 +103,7 @@ public record NodeConfig(
                 object_store = "%s"
                 memory = "%dm"
                 log_budget = "%dm"
+                spill_limit = "%dm"
                 query_threads = %d
                 zone = "%s"
                 listen_host = "%s"
@@ -110,6 +119,7 @@ public record NodeConfig(
                         s3 == null ? objectDirectory : s3,
                         memoryBytes >> 20,
                         logBudgetBytes >> 20,
+                        spillLimitBytes >> 20,
                         queryThreadCount,
                         node.zone(),
                         listenHost,
@@ -170,7 +180,7 @@ public record NodeConfig(
         return node;
     }
 
-    private static @Nullable S3Settings readS3(ConfigTable root, @Nullable String location) {
+    private static @Nullable S3Settings readS3(ConfigTable root, @Nullable String location, long defaultCacheBytes) {
         ConfigTable table = root.getTable("s3");
         if (location == null) {
             if (!table.listKeys().isEmpty()) {
@@ -191,7 +201,7 @@ public record NodeConfig(
                 table.findValue("endpoint", NodeConfig::parseEndpoint),
                 table.findString("access_key_id"),
                 table.findString("secret_access_key"),
-                table.getValue("cache_size", ByteSizes::parse, ByteSizes.parse("100g")));
+                table.getValue("cache_size", ByteSizes::parse, defaultCacheBytes));
         if ((settings.accessKeyId() == null) != (settings.secretAccessKey() == null)) {
             table.addError("access_key_id", "set both access_key_id and secret_access_key, or neither");
         }

@@ -16,9 +16,11 @@ import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
 import io.livemirror.connector.postgres.PostgresConnector;
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.definition.security.ScramVerifier;
+import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.execution.scheduler.ThreadPriority;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
@@ -72,6 +74,7 @@ final class Node {
 
     private final NodeConfig config;
     private final MemoryLayout memory;
+    private final DiskSpace diskSpace;
     private final @Nullable SecurityDirectory security;
     private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final int networkThreadCount = Math.clamp(coreCount / 4, 1, 4);
@@ -82,6 +85,7 @@ final class Node {
     private Node(NodeConfig config) {
         this.config = config;
         memory = MemoryLayout.divide(config.memoryBytes());
+        diskSpace = addService(new DiskMonitor(config.dataDirectory())).getSpace();
         security = config.securityDirectory() == null ? null : new SecurityDirectory(config.securityDirectory());
     }
 
@@ -129,7 +133,10 @@ final class Node {
         LOGGER.info("Recovered {} MiB of log", host.getLogBytes() >> 20);
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(
-                        directory.resolve("query-spill"), HeapShare.QUERIES.getBytes(), config.queryThreadCount()),
+                        new SpillSpace(directory.resolve("query-spill"), config.spillLimitBytes(), diskSpace),
+                        HeapShare.QUERIES.getBytes(),
+                        memory.queryBytes(),
+                        config.queryThreadCount()),
                 transport,
                 catalogs::getCatalog,
                 host.getWatermarks(),

@@ -1,0 +1,56 @@
+package io.livemirror.execution.memory;
+
+import java.lang.foreign.MemorySegment;
+import org.agrona.UnsafeApi;
+
+/**
+ * A resizable array outside the heap, for the large state of an operator. The garbage collector neither copies it nor
+ * needs headroom for it, so it cannot stall replay's allocations. Each size is reserved before it is allocated. One thread
+ * at a time resizes it; a resize or a close invalidates earlier addresses and segments, and nothing checks that.
+ */
+public final class NativeBuffer implements AutoCloseable {
+    /** A longer fill would delay safepoints. */
+    private static final long FILL_STEP_BYTES = 256 << 10;
+
+    private final MemoryReservation reservation;
+    private MemorySegment segment = MemorySegment.NULL;
+
+    NativeBuffer(MemoryReservation reservation) {
+        this.reservation = reservation;
+    }
+
+    /** Sets the size, or returns false and changes nothing if the caller should spill. Added bytes are zero. */
+    public boolean tryResize(long byteCount) {
+        if (!reservation.tryResize(byteCount)) {
+            return false;
+        }
+        reallocateSegment(byteCount);
+        return true;
+    }
+
+    /** Like {@link #tryResize}, for a structure that cannot spill. It fails with SQLSTATE 53200 and names the {@code purpose}. */
+    public void resize(long byteCount, String purpose) {
+        reservation.resize(byteCount, purpose);
+        reallocateSegment(byteCount);
+    }
+
+    public MemorySegment getSegment() {
+        return segment;
+    }
+
+    /** Frees the memory. The buffer can be resized again. */
+    @Override
+    public void close() {
+        tryResize(0);
+    }
+
+    private void reallocateSegment(long byteCount) {
+        long previousBytes = segment.byteSize();
+        segment = MemorySegment.ofAddress(UnsafeApi.reallocateMemory(segment.address(), byteCount))
+                .reinterpret(byteCount);
+        for (long offset = previousBytes; offset < byteCount; offset += FILL_STEP_BYTES) {
+            segment.asSlice(offset, Math.min(FILL_STEP_BYTES, byteCount - offset))
+                    .fill((byte) 0);
+        }
+    }
+}
