@@ -2,6 +2,7 @@ package io.livemirror.pgwire;
 
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
@@ -156,13 +157,13 @@ final class TestServer implements AutoCloseable {
         }
 
         @Override
-        public void checkConnectionChange(int sourceId, String connectionUrl) {
+        public void checkConnectionChange(int sourceId, PostgresOrigin origin) {
             connectorCalls.add("change");
         }
 
         @Override
-        public void releaseSource(int sourceId, String sourceName, String connectionUrl) {
-            connectorCalls.add("release " + connectionUrl);
+        public void releaseSource(int sourceId, String sourceName, PostgresOrigin origin) {
+            connectorCalls.add("release " + origin.connectionUrl());
         }
     }
 }

@@ -12,6 +12,7 @@ import io.livemirror.sql.planner.QueryPlanner;
 import io.livemirror.system.ClusterStatistics;
 import io.livemirror.system.NodeReporter;
 import io.livemirror.system.SessionSignal;
+import io.livemirror.system.SourceReadiness;
 import io.livemirror.system.SqlEnvironment;
 import io.livemirror.system.StatusExchange;
 import io.livemirror.system.SystemTables;
@@ -45,9 +46,13 @@ public final class SqlService implements AutoCloseable {
     public SqlService(SqlEnvironment environment) {
         this.environment = environment;
         registry = new SessionRegistry(environment.transport().getLocalNodeId(), environment.clock());
-        sourceStatements = new SourceStatements(environment.connector(), environment.watermarks());
+
         NodeReporter reporter = new NodeReporter(environment, registry);
         statusExchange = new StatusExchange(environment.transport(), environment.catalogService(), reporter);
+        sourceStatements = new SourceStatements(
+                environment.connector(),
+                environment.watermarks(),
+                new SourceReadiness(statusExchange, environment.resources())::requireReady);
         systemTables = new SystemTables(statusExchange, environment.resources());
         statistics = new ClusterStatistics(statusExchange, environment.clock());
         timeoutTask = timer.scheduleWithFixedDelay(

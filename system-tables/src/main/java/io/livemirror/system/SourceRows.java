@@ -45,6 +45,31 @@ final class SourceRows {
         return rows;
     }
 
+    /** Returns why a query that reads {@code source} would fail, or null. */
+    @Nullable
+    String findQueryProblem(SourceDefinition source, List<SourceStatus> statuses) {
+        SourceStatus status = statuses.stream()
+                .filter(candidate -> candidate.sourceId() == source.id())
+                .findFirst()
+                .orElse(null);
+        if (status == null || !replicas.containsKey(source.id())) {
+            return "none of its replicas is serving";
+        }
+        ConnectorStatus connector = connectors.get(source.id());
+        String error = findError(source, status, connector);
+        List<String> loadingNames = listTableNames(source, TableState.LOADING);
+        if (error != null) {
+            return "it has failed: " + error;
+        } else if (!loadingNames.isEmpty()) {
+            return "it is loading " + String.join(", ", loadingNames);
+        } else if (connector != null && connector.loadProgress() != null) {
+            return "it is loading: " + connector.loadProgress();
+        }
+        return status.watermarkMicros() == SourceWatermark.NO_WATERMARK && !status.finished()
+                ? "it has no watermark yet"
+                : null;
+    }
+
     /** A source of which no serving replica answers has no rows. */
     List<VirtualRow> listTables() {
         List<VirtualRow> rows = new ArrayList<>();
@@ -94,6 +119,9 @@ final class SourceRows {
 
     private @Nullable String findError(
             SourceDefinition source, SourceStatus status, @Nullable ConnectorStatus connector) {
+        if (isPaused(source)) {
+            return "this cluster was restored or copied, and does not own the source's replication slot; run ALTER SOURCE ... RESUME";
+        }
         if (connector != null && connector.error() != null) {
             return connector.error();
         }
@@ -106,6 +134,8 @@ final class SourceRows {
     private String getState(SourceDefinition source, SourceStatus status, boolean hasError) {
         if (status.finished()) {
             return "finished";
+        } else if (isPaused(source)) {
+            return "paused";
         } else if (hasError) {
             return "error";
         } else if (source.staged()) {
@@ -116,6 +146,12 @@ final class SourceRows {
             return "unavailable";
         }
         return status.watermarkMicros() == SourceWatermark.NO_WATERMARK ? "waiting" : "active";
+    }
+
+    private boolean isPaused(SourceDefinition source) {
+        return !source.finished()
+                && source.postgres() != null
+                && source.postgres().isPaused(catalog);
     }
 
     private List<String> listTableNames(SourceDefinition source, TableState state) {

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.connector;
 
+import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,9 @@ public interface SourceConnector {
      */
     List<TableSchema> checkSource(String sourceName, String connectionUrl, String publicationName);
 
-    /** Checks, before ALTER SOURCE ... CONNECTION, that the server at {@code connectionUrl} continues the history. */
-    void checkConnectionChange(int sourceId, String connectionUrl);
+    /** Checks, before ALTER SOURCE ... CONNECTION, that the server at {@code origin} continues the history. */
+    void checkConnectionChange(int sourceId, PostgresOrigin origin);
 
-    /** Drops the replication slot of a source that has been removed from the catalog, or finished. */
-    void releaseSource(int sourceId, String sourceName, String connectionUrl);
+    /** Drops the slot of {@code origin} if this cluster owns it. The source was dropped, finished or reloaded from another server. */
+    void releaseSource(int sourceId, String sourceName, PostgresOrigin origin);
 }

@@ -32,7 +32,12 @@ class CatalogServiceTest {
                     "shard",
                     true,
                     new PostgresOrigin(
-                            "postgresql://localhost/db", "mirror", Map.of("load_connections", "4"), Map.of(3, 1)));
+                            "postgresql://localhost/db",
+                            "mirror",
+                            Map.of("load_connections", "4"),
+                            Map.of(3, 1),
+                            "owner",
+                            2));
             editor.putView(new ViewDefinition(
                     editor.allocateId(), "public", "v", List.of("id"), "SELECT id FROM t", List.of(2)));
         });

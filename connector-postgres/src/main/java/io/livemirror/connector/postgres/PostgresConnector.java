@@ -86,14 +86,16 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
 
     /** Only the leader knows the saved position, so it checks the rest of the history when it connects. */
     @Override
-    public void checkConnectionChange(int sourceId, String connectionUrl) {
-        SourceServer server = new SourceServer(connectionUrl);
+    public void checkConnectionChange(int sourceId, PostgresOrigin origin) {
+        SourceServer server = new SourceServer(origin.connectionUrl());
         try (SourceConnection control = server.connect(Purpose.CONTROL);
                 SourceConnection replication = server.connect(Purpose.REPLICATION)) {
             MappingState state = new MappingStore(objectStore, sourceId).findNewestState();
-            if (state != null) {
-                state.identity().requireContinuation(replication, 1);
-                getSlot(sourceId).requireChangesAfter(control, Long.MAX_VALUE);
+            if (state != null
+                    && !origin.isPaused(catalogs.getCatalog())
+                    && state.identity().slotGeneration() == origin.slotGeneration()) {
+                state.identity().requirePosition(replication, 0);
+                getSlot(sourceId, origin).requireChangesAfter(control, Long.MAX_VALUE);
             }
         } catch (SQLException exception) {
             throw server.convertFailure(exception);
@@ -103,23 +105,33 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
     }
 
     @Override
-    public void releaseSource(int sourceId, String sourceName, String connectionUrl) {
-        SourceServer server = new SourceServer(connectionUrl);
-        ReplicationSlot slot = getSlot(sourceId);
-        try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
-            slot.dropSlot(connection);
-        } catch (SQLException exception) {
-            throw new LivemirrorException(
-                    SqlState.CONNECTION_FAILURE,
-                    "the slot of source \"%s\" still retains WAL (%s); run SELECT pg_drop_replication_slot('%s') there"
-                            .formatted(
-                                    sourceName, server.convertFailure(exception).getMessage(), slot.name()));
+    public void releaseSource(int sourceId, String sourceName, PostgresOrigin origin) {
+        if (!origin.isPaused(catalogs.getCatalog())) {
+            dropSlots(sourceId, sourceName, origin);
+        }
+        SourceDefinition current = catalogs.getCatalog().sources().get(sourceId);
+        if (current != null && !current.finished()) {
+            return;
         }
         try {
             new MappingStore(objectStore, sourceId).deleteStatesBefore(Long.MAX_VALUE);
         } catch (IOException exception) {
             throw new LivemirrorException(
                     SqlState.IO_ERROR, "cannot delete the source's state: " + exception, exception);
+        }
+    }
+
+    private void dropSlots(int sourceId, String sourceName, PostgresOrigin origin) {
+        SourceServer server = new SourceServer(origin.connectionUrl());
+        ReplicationSlot slot = getSlot(sourceId, origin);
+        try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
+            slot.dropGenerations(connection, slot.generation());
+        } catch (SQLException exception) {
+            throw new LivemirrorException(
+                    SqlState.CONNECTION_FAILURE,
+                    "the slot of source \"%s\" still retains WAL (%s); run SELECT pg_drop_replication_slot('%s') there"
+                            .formatted(
+                                    sourceName, server.convertFailure(exception).getMessage(), slot.name()));
         }
     }
 
@@ -135,8 +147,10 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
             SourceDefinition source = catalog.sources().get(entry.getKey());
             boolean isCurrent = source != null
                     && source.postgres() != null
+                    && !source.postgres().isPaused(catalog)
                     && isFollowedHere(source)
-                    && entry.getValue().usesConnection(source.postgres().connectionUrl());
+                    && entry.getValue()
+                            .usesSlot(source.postgres().connectionUrl(), getSlot(source.id(), source.postgres()));
             if (!isCurrent) {
                 entry.getValue().stopSessions();
             }
@@ -144,7 +158,7 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
         });
         for (SourceDefinition source : catalog.sources().values()) {
             PostgresOrigin origin = source.postgres();
-            if (!isClosed && origin != null && isFollowedHere(source)) {
+            if (!isClosed && origin != null && !origin.isPaused(catalog) && isFollowedHere(source)) {
                 followers.computeIfAbsent(
                         source.id(), _ -> new SourceFollower(createContext(source, origin), origin.connectionUrl()));
             }
@@ -162,14 +176,14 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
                 new SourceServer(origin.connectionUrl()),
                 origin.publicationName(),
                 PostgresSourceOptions.parse(origin.options()),
-                getSlot(source.id()),
+                getSlot(source.id(), origin),
                 catalogs,
                 log,
                 new MappingStore(objectStore, source.id()),
                 spoolDirectory);
     }
 
-    private ReplicationSlot getSlot(int sourceId) {
-        return ReplicationSlot.forSource(catalogs.getCatalog().clusterId(), sourceId);
+    private ReplicationSlot getSlot(int sourceId, PostgresOrigin origin) {
+        return new ReplicationSlot(origin.getSlotOwnerId(catalogs.getCatalog()), sourceId, origin.slotGeneration());
     }
 }

@@ -3,7 +3,10 @@ package io.livemirror.connector.postgres;
 import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
 import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.SourceSession;
+import io.livemirror.connector.postgres.source.ReplicationSlot;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,23 +15,25 @@ import org.slf4j.LoggerFactory;
 final class SourceFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceFollower.class);
     private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration STATE_REFRESH_INTERVAL = Duration.ofSeconds(10);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
     private final ConnectorContext context;
     private final String connectionUrl;
     private volatile SourceSession session;
     private volatile @Nullable String error;
-    private boolean isStopped;
+    private volatile boolean isStopped;
 
     SourceFollower(ConnectorContext context, String connectionUrl) {
         this.context = context;
         this.connectionUrl = connectionUrl;
         session = new SourceSession(context);
         Thread.ofVirtual().name("postgres-follower-" + context.sourceName()).start(this::runSessions);
+        Thread.ofVirtual().name("postgres-state-" + context.sourceName()).start(this::refreshStates);
     }
 
-    boolean usesConnection(String url) {
-        return connectionUrl.equals(url);
+    boolean usesSlot(String url, ReplicationSlot slot) {
+        return connectionUrl.equals(url) && context.slot().equals(slot);
     }
 
     /** Returns null unless this node leads the source. */
@@ -69,9 +74,23 @@ final class SourceFollower {
         }
     }
 
+    /** Keeps the source's state cached, so that this node can take over during an outage of the object store. */
+    private void refreshStates() {
+        while (!isStopped) {
+            try {
+                if (!session.isLeading()) {
+                    context.store().refreshCache();
+                }
+            } catch (IOException | RuntimeException exception) {
+                LOGGER.debug("Cannot read the state of source {}", context.sourceName(), exception);
+            }
+            LockSupport.parkNanos(STATE_REFRESH_INTERVAL.toNanos());
+        }
+    }
+
     private synchronized boolean prepareSession() {
         if (!isStopped) {
-            session = new SourceSession(context);
+            session = session.createSuccessor();
         }
         return !isStopped;
     }

@@ -19,7 +19,9 @@ import io.livemirror.sql.ast.DefinitionStatement.CreateView;
 import io.livemirror.sql.ast.DefinitionStatement.Drop;
 import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
 import io.livemirror.sql.ast.DefinitionStatement.Grant;
+import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
+import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +70,9 @@ public final class DefinitionCompiler {
             case CreateSchema create -> compileCreateSchema(create);
             case Drop drop -> DropStatements.compileDrop(drop, searchPath, role.name());
             case CreateSource create -> sources.compileCreate(create, catalog);
-            case ActivateSource activate -> SourceStatements.compileActivate(activate);
+            case ActivateSource activate -> sources.compileActivate(activate, catalog);
+            case ReloadSource reload -> SourceStatements.compileSourceReload(reload);
+            case ResumeSource resume -> SourceStatements.compileResume(resume);
             case FinishSource finish -> SourceStatements.compileFinish(finish);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
             case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);

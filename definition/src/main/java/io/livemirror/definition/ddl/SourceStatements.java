@@ -17,7 +17,9 @@ import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
 import io.livemirror.sql.ast.DefinitionStatement.CreateSource;
 import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
+import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
+import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import java.util.Arrays;
 import java.util.List;
@@ -25,17 +27,29 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The life cycle of sources: CREATE SOURCE, ALTER SOURCE, and the work that follows FINISH and DROP. */
 public final class SourceStatements {
     private static final long FINISH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private interface OriginEdit {
+        PostgresOrigin editOrigin(PostgresOrigin origin, Catalog catalog, Consumer<String> notices);
+    }
+
     private final SourceConnector connector;
     private final ClusterWatermarks watermarks;
+    private final BiConsumer<Catalog, SourceDefinition> readinessCheck;
 
-    public SourceStatements(SourceConnector connector, ClusterWatermarks watermarks) {
+    /** {@code readinessCheck} fails for a staged source that would make queries fail. */
+    public SourceStatements(
+            SourceConnector connector,
+            ClusterWatermarks watermarks,
+            BiConsumer<Catalog, SourceDefinition> readinessCheck) {
+        this.readinessCheck = readinessCheck;
         this.connector = connector;
         this.watermarks = watermarks;
     }
@@ -50,14 +64,21 @@ public final class SourceStatements {
                 warnings.accept("source \"" + previous.name() + "\" is finished once its log is available");
             }
             PostgresOrigin origin = previous.postgres();
-            if (origin != null && (current == null || isFinishedNow)) {
+            if (origin != null && (current == null || isFinishedNow || isMoved(origin, current.postgres()))) {
                 try {
-                    connector.releaseSource(previous.id(), previous.name(), origin.connectionUrl());
+                    connector.releaseSource(previous.id(), previous.name(), origin);
                 } catch (LivemirrorException exception) {
                     warnings.accept(exception.getMessage());
                 }
             }
         }
+    }
+
+    /** Returns whether the slot of {@code previous} can remain on a server to which no session connects again. */
+    private static boolean isMoved(PostgresOrigin previous, @Nullable PostgresOrigin current) {
+        return current != null
+                && current.slotGeneration() != previous.slotGeneration()
+                && !current.connectionUrl().equals(previous.connectionUrl());
     }
 
     CatalogChange compileCreate(CreateSource create, Catalog catalog) {
@@ -74,7 +95,12 @@ public final class SourceStatements {
         PostgresOrigin origin = create.postgresUrl() == null
                 ? null
                 : new PostgresOrigin(
-                        create.postgresUrl(), Objects.requireNonNull(create.publication()), create.options(), Map.of());
+                        create.postgresUrl(),
+                        Objects.requireNonNull(create.publication()),
+                        create.options(),
+                        Map.of(),
+                        catalog.identity().incarnationId(),
+                        0);
         List<TableSchema> publishedTables = origin == null || catalog.findSource(name) != null
                 ? List.of()
                 : connector.checkSource(name, origin.connectionUrl(), origin.publicationName());
@@ -89,7 +115,11 @@ public final class SourceStatements {
         });
     }
 
-    static CatalogChange compileActivate(ActivateSource activate) {
+    CatalogChange compileActivate(ActivateSource activate, Catalog catalog) {
+        SourceDefinition source = CatalogObjects.getSource(catalog, activate.name());
+        if (source.staged()) {
+            readinessCheck.accept(catalog, source);
+        }
         return new CatalogChange(
                 "ALTER SOURCE",
                 (editor, _) -> editor.putSource(CatalogObjects.getSource(editor.getCatalog(), activate.name())
@@ -104,25 +134,56 @@ public final class SourceStatements {
     }
 
     CatalogChange compileConnectionChange(SetSourceConnection change, Catalog catalog) {
+        SourceDefinition source = getPostgresSource(catalog, change.name());
+        OriginEdit edit =
+                (origin, current, _) -> (change.reloads() ? replaceSlot(change.name(), origin, current) : origin)
+                        .withConnectionUrl(change.postgresUrl());
         connector.checkConnectionChange(
-                getPostgresSource(catalog, change.name()).id(), change.postgresUrl());
-        return new CatalogChange("ALTER SOURCE", (editor, _) -> {
-            SourceDefinition source = getPostgresSource(editor.getCatalog(), change.name());
-            editor.putSource(source.withPostgres(
-                    Objects.requireNonNull(source.postgres()).withConnectionUrl(change.postgresUrl())));
+                source.id(), edit.editOrigin(Objects.requireNonNull(source.postgres()), catalog, _ -> {}));
+        return compileOriginEdit(change.name(), edit);
+    }
+
+    static CatalogChange compileSourceReload(ReloadSource reload) {
+        return compileOriginEdit(reload.name(), (origin, catalog, _) -> replaceSlot(reload.name(), origin, catalog));
+    }
+
+    static CatalogChange compileResume(ResumeSource resume) {
+        return compileOriginEdit(resume.name(), (origin, catalog, notices) -> {
+            if (!origin.isPaused(catalog)) {
+                notices.accept("source \"" + resume.name() + "\" is not paused");
+                return origin;
+            }
+            notices.accept(
+                    "the source is loaded again through a new replication slot; if the original cluster no longer exists, drop its slot on the server");
+            return origin.withNewSlot(catalog);
+        });
+    }
+
+    private static PostgresOrigin replaceSlot(String sourceName, PostgresOrigin origin, Catalog catalog) {
+        if (origin.isPaused(catalog)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "source \"" + sourceName + "\" is paused; run ALTER SOURCE ... RESUME, which also reloads it");
+        }
+        return origin.withNewSlot(catalog);
+    }
+
+    private static CatalogChange compileOriginEdit(String sourceName, OriginEdit edit) {
+        return new CatalogChange("ALTER SOURCE", (editor, notices) -> {
+            Catalog catalog = editor.getCatalog();
+            SourceDefinition source = getPostgresSource(catalog, sourceName);
+            editor.putSource(
+                    source.withPostgres(edit.editOrigin(Objects.requireNonNull(source.postgres()), catalog, notices)));
         });
     }
 
     static CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
-        return new CatalogChange("ALTER SOURCE", (editor, _) -> {
-            Catalog catalog = editor.getCatalog();
-            SourceDefinition source = getPostgresSource(catalog, reload.name());
-            int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
-                    .schema()
-                    .id();
-            editor.putSource(source.withPostgres(
-                    Objects.requireNonNull(source.postgres()).withReload(tableId)));
-        });
+        return compileOriginEdit(
+                reload.name(),
+                (origin, catalog, _) ->
+                        origin.withReload(CatalogObjects.getTable(catalog, searchPath, reload.tableName())
+                                .schema()
+                                .id()));
     }
 
     private static SourceDefinition getPostgresSource(Catalog catalog, String name) {

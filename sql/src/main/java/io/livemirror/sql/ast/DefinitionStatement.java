@@ -76,7 +76,11 @@ public sealed interface DefinitionStatement extends Statement {
 
     record FinishSource(String name) implements DefinitionStatement {}
 
-    record SetSourceConnection(String name, String postgresUrl) implements DefinitionStatement {}
+    record SetSourceConnection(String name, String postgresUrl, boolean reloads) implements DefinitionStatement {}
+
+    record ReloadSource(String name) implements DefinitionStatement {}
+
+    record ResumeSource(String name) implements DefinitionStatement {}
 
     record ReloadSourceTable(String name, QualifiedName tableName) implements DefinitionStatement {}
 

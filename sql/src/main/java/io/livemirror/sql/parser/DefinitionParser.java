@@ -14,7 +14,9 @@ import io.livemirror.sql.ast.DefinitionStatement.Grant;
 import io.livemirror.sql.ast.DefinitionStatement.GrantTarget;
 import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
 import io.livemirror.sql.ast.DefinitionStatement.Privilege;
+import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
+import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.RoleOptions;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import io.livemirror.sql.ast.QualifiedName;
@@ -127,10 +129,14 @@ final class DefinitionParser {
         } else if (tokens.accept("finish")) {
             return new FinishSource(name);
         } else if (tokens.accept("connection")) {
-            return new SetSourceConnection(name, tokens.readString());
+            return new SetSourceConnection(name, tokens.readString(), tokens.accept("reload"));
+        } else if (tokens.accept("resume")) {
+            return new ResumeSource(name);
         }
-        tokens.expect("reload", "table");
-        return new ReloadSourceTable(name, tokens.readQualifiedName());
+        tokens.expect("reload");
+        return tokens.accept("table")
+                ? new ReloadSourceTable(name, tokens.readQualifiedName())
+                : new ReloadSource(name);
     }
 
     private DefinitionStatement parseAlterRole(String name) {

@@ -9,13 +9,21 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a source's {@link MappingState} as immutable JSON objects. An object counts only once a saved log entry has its
- * id, so the state always matches the rows. An id is a counter followed by the CRC-32C of the content.
+ * id, so the state always matches the rows. An object ends with its CRC-32C. Thread-safe.
+ *
+ * <p>The high half of an id is a counter, which names the object. The low half is the fingerprint of the log entry's WAL
+ * position, or 0. In an id below {@link #FIRST_ID}, which format versions 1 and 2 have, it is the object's CRC-32C instead.
  */
 public final class MappingStore {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
@@ -23,6 +31,12 @@ public final class MappingStore {
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .build();
+
+    private static final long FIRST_ID = 1L << 62;
+    private static final long COUNTER_INCREMENT = 1L << 32;
+
+    /** Lets a session start while the object store is unavailable. */
+    private final ConcurrentNavigableMap<Long, MappingState> cachedStates = new ConcurrentSkipListMap<>();
 
     private final ObjectStore objectStore;
     private final String keyPrefix;
@@ -32,17 +46,70 @@ public final class MappingStore {
         this.keyPrefix = "postgres/" + sourceId + "/";
     }
 
+    public static int getFingerprint(long stateId) {
+        return stateId < FIRST_ID ? 0 : (int) stateId;
+    }
+
+    public static long setFingerprint(long stateId, int fingerprint) {
+        return stateId < FIRST_ID ? stateId : (stateId & -COUNTER_INCREMENT) | Integer.toUnsignedLong(fingerprint);
+    }
+
     /** Writes the state that follows {@code previousId}, and returns its id. */
     public long writeState(MappingState state, long previousId) throws IOException {
-        byte[] content = MAPPER.writeValueAsBytes(state);
-        long stateId = ((previousId >>> 32) + 1) << 32 | computeChecksum(content);
-        objectStore.putIfAbsent(formatKey(stateId), MemorySegment.ofArray(content));
+        byte[] json = MAPPER.writeValueAsBytes(state);
+        MemorySegment content = MemorySegment.ofArray(ByteBuffer.allocate(json.length + Integer.BYTES)
+                .put(json)
+                .putInt(computeChecksum(json))
+                .array());
+        long stateId = Math.max(FIRST_ID, setFingerprint(previousId, 0) + COUNTER_INCREMENT);
+        // An earlier session can have written states that it never saved.
+        while (!objectStore.putIfAbsent(formatKey(stateId), content)) {
+            stateId += COUNTER_INCREMENT;
+        }
+        cachedStates.put(stateId, state);
         return stateId;
     }
 
+    /** Returns an id of {@code state} that can hold a fingerprint. */
+    public long upgradeState(MappingState state, long stateId) throws IOException {
+        return stateId < FIRST_ID ? writeState(state, stateId) : stateId;
+    }
+
     public MappingState readState(long stateId) throws IOException {
+        long objectId = setFingerprint(stateId, 0);
+        MappingState state = cachedStates.get(objectId);
+        if (state == null) {
+            state = fetchState(objectId);
+            cachedStates.put(objectId, state);
+        }
+        return state;
+    }
+
+    /** Makes the cache equal to the object store, and returns the ids of the states in order. */
+    public List<Long> refreshCache() throws IOException {
+        List<Long> stateIds = objectStore.list(keyPrefix).stream()
+                .map(key -> Long.parseLong(key.substring(keyPrefix.length()), 16))
+                .toList();
+        cachedStates.headMap(stateIds.isEmpty() ? 0 : stateIds.getFirst()).clear();
+        for (long stateId : stateIds.reversed()) {
+            try {
+                readState(stateId);
+            } catch (NoSuchFileException _) {
+                // The leader has saved a later state since the listing.
+                return refreshCache();
+            }
+        }
+        return stateIds;
+    }
+
+    private MappingState fetchState(long stateId) throws IOException {
         byte[] content = objectStore.get(formatKey(stateId));
-        if (computeChecksum(content) != (stateId & 0xFFFF_FFFFL)) {
+        int checksum = (int) stateId;
+        if (stateId >= FIRST_ID && content.length >= Integer.BYTES) {
+            checksum = ByteBuffer.wrap(content).getInt(content.length - Integer.BYTES);
+            content = Arrays.copyOf(content, content.length - Integer.BYTES);
+        }
+        if (computeChecksum(content) != checksum) {
             throw new LivemirrorException(
                     SqlState.DATA_CORRUPTED, "the checksum of object " + formatKey(stateId) + " is wrong");
         }
@@ -56,13 +123,14 @@ public final class MappingStore {
 
     /** Returns the newest state, which may not be saved yet, or null if the source has never connected. */
     public @Nullable MappingState findNewestState() throws IOException {
-        List<String> keys = objectStore.list(keyPrefix);
-        return keys.isEmpty() ? null : readState(Long.parseLong(keys.getLast().substring(keyPrefix.length()), 16));
+        List<Long> stateIds = refreshCache();
+        return stateIds.isEmpty() ? null : readState(stateIds.getLast());
     }
 
     /** Deletes the states whose counter is below that of {@code savedId}. */
     public void deleteStatesBefore(long savedId) throws IOException {
-        String firstKeptKey = formatKey(savedId >>> 32 << 32);
+        cachedStates.headMap(savedId & -COUNTER_INCREMENT).clear();
+        String firstKeptKey = formatKey(savedId & -COUNTER_INCREMENT);
         for (String key : objectStore.list(keyPrefix)) {
             if (key.compareTo(firstKeptKey) < 0) {
                 objectStore.delete(key);
@@ -74,9 +142,9 @@ public final class MappingStore {
         return keyPrefix + "%016x".formatted(stateId);
     }
 
-    private static long computeChecksum(byte[] content) {
+    private static int computeChecksum(byte[] content) {
         CRC32C checksum = new CRC32C();
         checksum.update(content);
-        return checksum.getValue();
+        return (int) checksum.getValue();
     }
 }

@@ -25,7 +25,8 @@ public record ConnectorContext(
     int getReloadCount(int tableId) {
         SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
         PostgresOrigin origin = source == null ? null : source.postgres();
-        return origin == null ? 0 : origin.reloadCounts().getOrDefault(tableId, 0);
+        // A reload of the source is a reload of each table.
+        return slot.generation() + (origin == null ? 0 : origin.reloadCounts().getOrDefault(tableId, 0));
     }
 
     String formatThreadName(String role) {

@@ -4,6 +4,8 @@ import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.postgres.schema.MappingStore;
+import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
@@ -37,6 +39,8 @@ final class LogWriter implements IngestListener, AutoCloseable {
     private volatile SenderPosition savedPosition = SenderPosition.NONE;
 
     private volatile SenderPosition position = SenderPosition.NONE;
+    private volatile long confirmableLsn;
+    private @Nullable ReplicationStream replication;
     private ChangeBatchBuilder builder = new ChangeBatchBuilder(0, this::appendBatch);
     private long sequence;
     private long timestampMicros;
@@ -54,6 +58,16 @@ final class LogWriter implements IngestListener, AutoCloseable {
 
     SenderPosition getSavedPosition() {
         return savedPosition;
+    }
+
+    /** Returns the saved offset before the latest one, or 0. From there the server sends the latest saved boundary again. */
+    long getConfirmableLsn() {
+        return confirmableLsn;
+    }
+
+    /** Makes each later position carry the fingerprint of its boundary in {@code source}. */
+    void setReplicationStream(ReplicationStream source) {
+        replication = source;
     }
 
     /** Returns the position after the last commit or heartbeat. */
@@ -76,7 +90,14 @@ final class LogWriter implements IngestListener, AutoCloseable {
 
     /** Commits the transaction, if one was begun. */
     void commit(SenderPosition nextPosition) {
-        position = nextPosition;
+        long stateId = nextPosition.stateId();
+        if (replication != null) {
+            int fingerprint = nextPosition.offset() == position.offset()
+                    ? MappingStore.getFingerprint(position.stateId())
+                    : replication.getFingerprint(nextPosition.offset());
+            stateId = MappingStore.setFingerprint(stateId, fingerprint);
+        }
+        position = new SenderPosition(nextPosition.offset(), stateId);
         if (builder.isInTransaction()) {
             builder.commit();
         }
@@ -110,6 +131,9 @@ final class LogWriter implements IngestListener, AutoCloseable {
         for (; savedBatchCount < batchCount; savedBatchCount++) {
             UnsavedBatch batch = unsavedBatches.remove();
             unsavedBytes -= batch.byteCount;
+            if (batch.position.offset() > savedPosition.offset()) {
+                confirmableLsn = savedPosition.offset();
+            }
             savedPosition = batch.position;
         }
         notifyAll();

@@ -21,6 +21,7 @@ final class SchemaWatcher {
     /** Reads are serialized on this connection's monitor and numbered, so that an older one never undoes a newer one. */
     private final SourceConnection connection;
 
+    private volatile int awaitedXid;
     private long readCount;
     private long appliedCatalogVersion;
     private @Nullable Reading applied;
@@ -48,9 +49,16 @@ final class SchemaWatcher {
             if (reading.publication.snapshot().includesTransaction(xid)) {
                 applyReading(reading);
             } else {
+                awaitedXid = xid;
                 scope.sleepNanos(VISIBILITY_POLL_NANOS);
             }
         }
+        awaitedXid = 0;
+    }
+
+    /** Returns the committed transaction whose visibility the stream is waiting for, or 0. Any thread may call it. */
+    int getAwaitedXid() {
+        return awaitedXid;
     }
 
     long measureRetainedBytes() throws SQLException {

@@ -2,10 +2,10 @@ package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
 import io.livemirror.cluster.source.SenderPosition;
-import io.livemirror.connector.postgres.schema.MappingState;
+import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.PositionReporter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
-import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.core.error.LivemirrorException;
@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows a source from its saved position until this node stops leading it or anything fails. It has four threads: the
- * stream, the heartbeats, the catalog poll and the loads. Nothing is repaired in place: the next session starts afresh.
+ * Follows a source from its saved position until this node stops leading it or anything fails. It has five threads: the
+ * stream, its confirmations, the heartbeats, the catalog poll and the loads. Nothing is repaired in place: the next session starts afresh.
  */
 public final class SourceSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
@@ -34,8 +34,20 @@ public final class SourceSession {
     private volatile @Nullable TableLoad load;
     private volatile @Nullable Long retainedWalBytes;
 
+    private volatile @Nullable StreamOpener opener;
+    private volatile @Nullable ReplicationStream stream;
+    private boolean isSlotUndecodable;
+
     public SourceSession(ConnectorContext context) {
         this.context = context;
+    }
+
+    /** Returns the session that follows this one, which has ended. */
+    public SourceSession createSuccessor() {
+        SourceSession successor = new SourceSession(context);
+        ReplicationStream ended = stream;
+        successor.isSlotUndecodable = ended != null && ended.isUndecodable();
+        return successor;
     }
 
     /** Blocks until the session ends. Returns its failure, or null if it was stopped or this node does not lead. */
@@ -67,7 +79,10 @@ public final class SourceSession {
         return hasProgressed;
     }
 
-    public ConnectorStatus getStatus(@Nullable String sessionError) {
+    public ConnectorStatus getStatus(@Nullable String previousError) {
+        StreamOpener currentOpener = opener;
+        String publicationProblem = currentOpener == null ? null : currentOpener.getPublicationProblem();
+        String sessionError = publicationProblem == null ? previousError : publicationProblem;
         FollowedTables current = tables;
         TableLoad currentLoad = load;
         String progress = null;
@@ -98,31 +113,22 @@ public final class SourceSession {
 
     private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
         SourceConnection control = connect(Purpose.CONTROL);
-        SourceConnection replication = connect(Purpose.REPLICATION);
-        SenderPosition position = log.getSavedPosition();
-        MappingState state = position.stateId() == 0 ? null : context.store().readState(position.stateId());
-        long startLsn = position.offset();
-        if (state == null) {
-            try (SourceConnection connection = connect(Purpose.BULK)) {
-                startLsn = context.slot().createSlot(connection);
-            }
-        } else {
-            state.identity().requireContinuation(replication, startLsn);
-            context.slot().terminateSender(control);
-            context.slot().requireChangesAfter(control, startLsn);
-        }
-        FollowedTables followed = new FollowedTables(context, log, ServerIdentity.read(replication), state);
+        StreamOpener streamOpener = new StreamOpener(context, scope, log, control);
+        opener = streamOpener;
+        StreamOpener.Start start = streamOpener.openStream(isSlotUndecodable);
+        stream = start.stream();
+        FollowedTables followed = new FollowedTables(context, log, start.state().identity(), start.state());
         SchemaWatcher watcher = new SchemaWatcher(context, followed, scope, control);
         // The first position, and the start of every new table's load, precede the first heartbeat.
-        log.commit(new SenderPosition(startLsn, position.stateId()));
+        log.commit(start.position());
+        log.setReplicationStream(start.stream());
         watcher.pollCatalog();
         tables = followed;
-        long firstLsn = startLsn;
-        ReplicationStream stream = new ReplicationStream(
-                replication,
-                context.slot(),
-                context.publicationName(),
-                () -> Math.max(firstLsn, log.getSavedPosition().offset()));
+        long firstLsn = start.position().offset();
+        scope.startThread(
+                context.formatThreadName("position"),
+                () -> PositionReporter.reportPositions(
+                        context.server(), start.stream(), log::getConfirmableLsn, watcher::getAwaitedXid));
         LOGGER.info("Following source {} from PostgreSQL", context.sourceName());
         scope.startThread(
                 context.formatThreadName("heartbeat"),
@@ -132,7 +138,7 @@ public final class SourceSession {
                         context.options().heartbeatIntervalMicros() * 1000));
         scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
         scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
-        new StreamApplier(context, followed, watcher, scope).applyStream(stream);
+        new StreamApplier(context, followed, watcher, scope).applyStream(start.stream());
     }
 
     private void watchSource(SchemaWatcher watcher, LogWriter log, long firstLsn)
@@ -144,10 +150,20 @@ public final class SourceSession {
             SenderPosition saved = log.getSavedPosition();
             hasProgressed = saved.offset() > firstLsn;
             watcher.pollCatalog();
-            if (saved.stateId() != cleanedStateId) {
-                context.store().deleteStatesBefore(saved.stateId());
-                cleanedStateId = saved.stateId();
+            long stateId = MappingStore.setFingerprint(saved.stateId(), 0);
+            if (stateId != cleanedStateId) {
+                Thread.startVirtualThread(() -> deleteOldStates(saved.stateId()));
+                cleanedStateId = stateId;
             }
+        }
+    }
+
+    /** The session neither waits for this nor fails with it, because the next call deletes what remains. */
+    private void deleteOldStates(long savedId) {
+        try {
+            context.store().deleteStatesBefore(savedId);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot delete the old states of source {}: {}", context.sourceName(), exception.getMessage());
         }
     }
 

@@ -54,7 +54,7 @@ final class StreamApplier {
     private long pendingHeartbeatMicros = NO_HEARTBEAT;
 
     StreamApplier(ConnectorContext context, FollowedTables tables, SchemaWatcher watcher, SessionScope scope) {
-        this.heartbeatPrefix = context.slot().name();
+        this.heartbeatPrefix = context.slot().heartbeatPrefix();
         this.tables = tables;
         this.watcher = watcher;
         this.scope = scope;
@@ -104,6 +104,12 @@ final class StreamApplier {
                 message.get();
                 for (; count > 0; count--) {
                     applyChange(message.getInt(), type, ByteBuffer.allocate(0));
+                }
+            }
+            case ReplicationStream.UNREADABLE_CHANGE -> {
+                FollowedTable table = tables.findTable(message.getInt());
+                if (table != null) {
+                    tables.failTable(table, RowShape.readString(message));
                 }
             }
             case 'O', 'Y' -> {}

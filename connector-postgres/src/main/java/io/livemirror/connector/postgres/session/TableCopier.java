@@ -2,6 +2,7 @@ package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.TextTuple;
+import io.livemirror.connector.postgres.source.CopyStream;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.postgresql.copy.CopyOut;
 
 /** Copies the rows of one snapshot over several connections, each of which reads ranges of the table's pages. */
 final class TableCopier {
@@ -104,10 +104,10 @@ final class TableCopier {
                 index = nextRangeIndex.getAndIncrement()) {
             String range = "ctid >= '(%d,0)' AND ctid < '(%d,0)'"
                     .formatted(index * RANGE_PAGE_COUNT, (index + 1) * RANGE_PAGE_COUNT);
-            CopyOut copy = connection.getCopyManager().copyOut("COPY (" + query + " AND " + range + ") TO STDOUT");
+            CopyStream copy = connection.startCopy("COPY (" + query + " AND " + range + ") TO STDOUT");
             int rowCount = 0;
             int byteCount = 0;
-            for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+            for (byte[] line = copy.readRow(); line != null; line = copy.readRow()) {
                 if (rowCount == rows.size()) {
                     rows.add(new ChangeRow(converter.getSchema()));
                 }

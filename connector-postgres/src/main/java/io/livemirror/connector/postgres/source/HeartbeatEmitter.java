@@ -9,6 +9,10 @@ public final class HeartbeatEmitter {
 
     private HeartbeatEmitter() {}
 
+    public static long readClockMicros(SourceConnection connection) throws SQLException {
+        return Long.parseLong(connection.queryText("SELECT " + MICROSECONDS));
+    }
+
     /** Runs until the connection fails or is closed. */
     public static void emitHeartbeats(SourceConnection connection, ReplicationSlot slot, long intervalNanos)
             throws SQLException {
@@ -16,9 +20,10 @@ public final class HeartbeatEmitter {
         String sql = connection.getMajorVersion() >= 17
                 ? "SELECT pg_logical_emit_message(false, ?, " + MICROSECONDS + ", true)"
                 : "SELECT pg_logical_emit_message(true, ?, " + MICROSECONDS + ")";
+        String prefix = slot.heartbeatPrefix();
         while (true) {
             long startNanos = System.nanoTime();
-            connection.queryText(sql, slot.name());
+            connection.queryText(sql, prefix);
             LockSupport.parkNanos(startNanos + intervalNanos - System.nanoTime());
         }
     }

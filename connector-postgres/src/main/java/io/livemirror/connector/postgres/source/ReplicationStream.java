@@ -3,69 +3,184 @@ package io.livemirror.connector.postgres.source;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import org.postgresql.copy.CopyDual;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pgoutput messages of a slot (https://www.postgresql.org/docs/current/protocol-replication.html). It frames the
- * stream itself, so that the only position it ever confirms is the saved one; pgjdbc's own stream can advance the slot on a
- * keepalive.
+ * stream itself, because pgjdbc's own stream can advance the slot on a keepalive.
+ *
+ * <p>A <i>boundary</i> is a commit or a heartbeat. Its <i>fingerprint</i> is a checksum of its position and its timestamp,
+ * so it tells a WAL history from another that has reached the same position.
  */
 public final class ReplicationStream {
-    private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** The type of a message that replaces a change that cannot be read. A relation's OID and the cause follow it. */
+    public static final byte UNREADABLE_CHANGE = 'X';
+
     private static final int DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
     private static final int STATUS_BYTES = 2 + 4 * Long.BYTES;
+    private static final int PREFIX_OFFSET = 2 + Long.BYTES;
 
-    private final CopyDual copy;
-    private final LongSupplier savedLsn;
-    private long statusNanos = System.nanoTime();
+    private record Boundary(long lsn, int fingerprint) {}
 
-    /** Starts with the first transaction that commits after {@code savedLsn}. */
-    public ReplicationStream(
-            SourceConnection replication, ReplicationSlot slot, String publicationName, LongSupplier savedLsn)
+    private final CopyStream copy;
+    private final ByteBuffer heartbeatPrefix;
+    private final @Nullable MessageTranscoder transcoder;
+    private long decodedLsn;
+    /** Those that have been read and not yet logged. */
+    private final Deque<Boundary> boundaries = new ArrayDeque<>();
+
+    private volatile boolean isUndecodable;
+
+    /** Starts with the first transaction that commits after {@code startLsn}. */
+    public ReplicationStream(SourceConnection replication, ReplicationSlot slot, String publicationName, long startLsn)
             throws SQLException {
-        this.savedLsn = savedLsn;
-        copy = replication
-                .getCopyManager()
-                .copyDual(
-                        "START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')"
-                                .formatted(
-                                        slot.name(),
-                                        ReplicationSlot.formatLsn(savedLsn.getAsLong()),
-                                        SourceConnection.quoteName(publicationName)
-                                                .replace("'", "''")));
+        heartbeatPrefix = StandardCharsets.US_ASCII.encode(slot.heartbeatPrefix() + "\0");
+        String encoding = replication.queryText("SHOW server_encoding");
+        boolean hasAsciiName = StandardCharsets.US_ASCII.newEncoder().canEncode(publicationName);
+        transcoder = hasAsciiName ? MessageTranscoder.findForEncoding(encoding) : null;
+        if (transcoder != null) {
+            replication.execute("SET client_encoding = " + encoding);
+        }
+        copy = replication.startCopy(
+                "START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')"
+                        .formatted(
+                                slot.name(),
+                                ReplicationSlot.formatLsn(startLsn),
+                                SourceConnection.quoteName(publicationName).replace("'", "''")));
+    }
+
+    /** Discards the messages up to {@code lsn}, and returns whether a boundary with {@code fingerprint} ends there. */
+    public boolean skipToBoundary(long lsn, int fingerprint) throws SQLException {
+        while (findBoundary(lsn) == null && decodedLsn < lsn) {
+            readFrame();
+        }
+        return new Boundary(lsn, fingerprint).equals(findBoundary(lsn));
     }
 
     /** Blocks for the next message. The buffer is positioned at its type, and belongs to the caller. */
     public ByteBuffer readMessage() throws SQLException {
         while (true) {
-            byte[] frame = copy.readFromCopy(true);
-            if (frame == null) {
-                throw new LivemirrorException(SqlState.CONNECTION_FAILURE, "the source ended the replication stream");
-            }
-            boolean isData = frame[0] == 'w';
-            boolean requestsReply = !isData && frame[frame.length - 1] != 0;
-            if (requestsReply || System.nanoTime() - statusNanos > STATUS_INTERVAL_NANOS) {
-                sendStatus();
-            }
-            if (isData) {
-                return ByteBuffer.wrap(frame).position(DATA_HEADER_BYTES);
+            ByteBuffer message = readFrame();
+            if (message != null) {
+                return message;
             }
         }
     }
 
-    private void sendStatus() throws SQLException {
-        long lsn = savedLsn.getAsLong();
-        byte[] status = ByteBuffer.allocate(STATUS_BYTES)
+    /** Returns the fingerprint, which is never 0, of the boundary that was read at {@code lsn}. */
+    public int getFingerprint(long lsn) {
+        Boundary boundary = findBoundary(lsn);
+        if (boundary == null || boundary.lsn != lsn) {
+            throw new IllegalArgumentException("no boundary ends at lsn=" + ReplicationSlot.formatLsn(lsn));
+        }
+        return boundary.fingerprint;
+    }
+
+    /** Returns whether the server failed at WAL that it will never decode, such as a change without its publication. */
+    public boolean isUndecodable() {
+        return isUndecodable;
+    }
+
+    /** Discards the boundaries before {@code lsn}, and returns the next, if it has been read. */
+    private @Nullable Boundary findBoundary(long lsn) {
+        while (!boundaries.isEmpty() && boundaries.getFirst().lsn < lsn) {
+            boundaries.removeFirst();
+        }
+        return boundaries.peekFirst();
+    }
+
+    /**
+     * Advances the slot to {@code lsn}, unless that is 0. A second status withdraws the flush position, because the server
+     * never chooses a receiver without one as its synchronous standby. Any thread may call it.
+     */
+    void confirmPosition(long lsn) throws SQLException {
+        copy.writeFrames(encodeStatus(lsn, lsn), encodeStatus(lsn, 0));
+    }
+
+    /** Returns null for a frame that has no message for the caller. */
+    private @Nullable ByteBuffer readFrame() throws SQLException {
+        byte[] frame;
+        try {
+            frame = copy.readFrame();
+        } catch (SQLException exception) {
+            isUndecodable = String.valueOf(exception.getSQLState()).matches("(0A|22|42|54)...");
+            throw exception;
+        }
+        if (frame == null) {
+            throw new LivemirrorException(SqlState.CONNECTION_FAILURE, "the source ended the replication stream");
+        }
+        if (frame[0] != 'w') {
+            decodedLsn = ByteBuffer.wrap(frame).getLong(1);
+            if (frame[frame.length - 1] != 0) {
+                confirmPosition(0);
+            }
+            return null;
+        }
+        return inspectMessage(ByteBuffer.wrap(frame).position(DATA_HEADER_BYTES));
+    }
+
+    private @Nullable ByteBuffer inspectMessage(ByteBuffer message) {
+        int start = message.position();
+        switch (message.get(start)) {
+            case 'C' -> recordBoundary(message, message.getLong(start + 2 + Long.BYTES));
+            case 'M' -> {
+                if (!isHeartbeat(message)) {
+                    return null;
+                } else if (message.get(start + 1) == 0) {
+                    recordBoundary(message, message.getLong(start + 2));
+                }
+            }
+            default -> {
+                if (copy.isTruncated()) {
+                    return createUnreadableChange(message, CopyStream.OVERSIZED_ROW);
+                }
+            }
+        }
+        if (transcoder == null) {
+            return message;
+        }
+        try {
+            return transcoder.convertMessage(message);
+        } catch (CharacterCodingException _) {
+            return createUnreadableChange(
+                    message, "a value has an invalid byte sequence for encoding " + transcoder.charset());
+        }
+    }
+
+    private boolean isHeartbeat(ByteBuffer message) {
+        return !copy.isTruncated()
+                && message.remaining() > PREFIX_OFFSET + heartbeatPrefix.limit()
+                && message.slice(message.position() + PREFIX_OFFSET, heartbeatPrefix.limit())
+                        .equals(heartbeatPrefix);
+    }
+
+    private void recordBoundary(ByteBuffer message, long lsn) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(message.duplicate());
+        boundaries.add(new Boundary(lsn, (int) checksum.getValue() | 1));
+    }
+
+    private static ByteBuffer createUnreadableChange(ByteBuffer change, String cause) {
+        byte[] text = (cause + "\0").getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(1 + Integer.BYTES + text.length)
+                .put(UNREADABLE_CHANGE)
+                .putInt(change.getInt(change.position() + 1))
+                .put(text)
+                .flip();
+    }
+
+    private static byte[] encodeStatus(long appliedLsn, long flushedLsn) {
+        return ByteBuffer.allocate(STATUS_BYTES)
                 .put((byte) 'r')
-                .putLong(lsn)
-                .putLong(lsn)
-                .putLong(lsn)
+                .putLong(appliedLsn)
+                .putLong(flushedLsn)
+                .putLong(appliedLsn)
                 .array();
-        copy.writeToCopy(status, 0, status.length);
-        copy.flushCopy();
-        statusNanos = System.nanoTime();
     }
 }

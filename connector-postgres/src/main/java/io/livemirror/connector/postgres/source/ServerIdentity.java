@@ -4,29 +4,51 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.sql.SQLException;
 
-/** Identifies a WAL history: a PostgreSQL cluster, and the timeline that its latest promotion started. */
-public record ServerIdentity(String systemId, int timeline) {
+/**
+ * The origin of a source's saved positions.
+ *
+ * @param timeline the server's timeline when this identity was read
+ * @param slotGeneration see {@link ReplicationSlot#generation}
+ */
+public record ServerIdentity(String systemId, int timeline, int slotGeneration) {
+    private record Status(String systemId, int timeline, long flushedLsn) {}
+
     /** Reads the identity on a replication connection. */
-    public static ServerIdentity read(SourceConnection replication) throws SQLException {
-        return replication
-                .queryRows("IDENTIFY_SYSTEM", row -> new ServerIdentity(row.getString(1), row.getInt(2)))
-                .getFirst();
+    public static ServerIdentity read(SourceConnection replication, ReplicationSlot slot) throws SQLException {
+        Status status = readStatus(replication);
+        return new ServerIdentity(status.systemId, status.timeline, slot.generation());
     }
 
-    /** Fails unless the server of {@code replication} has all of this history up to {@code savedLsn}. */
-    public void requireContinuation(SourceConnection replication, long savedLsn) throws SQLException {
-        ServerIdentity current = read(replication);
+    /** Returns an error that only a reload of the source repairs. */
+    public static LivemirrorException createHistoryError(String cause) {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                cause + "; run ALTER SOURCE ... [CONNECTION 'url'] RELOAD to load the source again through a new slot");
+    }
+
+    public static LivemirrorException createDivergence(String cause) {
+        return createHistoryError("the server's history has diverged from the mirror's: " + cause);
+    }
+
+    /** Fails unless the server of {@code replication} is this system, and its WAL has reached {@code savedLsn}. */
+    public void requirePosition(SourceConnection replication, long savedLsn) throws SQLException {
+        Status current = readStatus(replication);
         if (!current.systemId.equals(systemId)) {
             throw createDivergence("it is PostgreSQL system " + current.systemId + ", not " + systemId);
         }
-        long sharedLsn = current.timeline == timeline
-                ? ReplicationSlot.parseLsn(replication
-                        .queryRows("IDENTIFY_SYSTEM", row -> row.getString(3))
-                        .getFirst())
-                : current.timeline < timeline ? 0 : findTimelineEnd(replication, current.timeline);
-        if (sharedLsn < savedLsn) {
-            throw createDivergence("it has timeline %d up to %s, and the mirror has applied it up to %s"
-                    .formatted(timeline, ReplicationSlot.formatLsn(sharedLsn), ReplicationSlot.formatLsn(savedLsn)));
+        if (current.flushedLsn < savedLsn) {
+            throw createDivergence("its WAL ends before %s, which the mirror has applied"
+                    .formatted(ReplicationSlot.formatLsn(savedLsn)));
+        }
+    }
+
+    /** Fails if the server left this timeline before {@code savedLsn}. It is the check for a position without a fingerprint. */
+    public void requireTimeline(SourceConnection replication, long savedLsn) throws SQLException {
+        int currentTimeline = readStatus(replication).timeline;
+        if (currentTimeline < timeline
+                || (currentTimeline > timeline && findTimelineEnd(replication, currentTimeline) < savedLsn)) {
+            throw createDivergence("it left timeline %d before %s, which the mirror has applied"
+                    .formatted(timeline, ReplicationSlot.formatLsn(savedLsn)));
         }
     }
 
@@ -42,9 +64,11 @@ public record ServerIdentity(String systemId, int timeline) {
                 .orElse(0);
     }
 
-    private static LivemirrorException createDivergence(String cause) {
-        return new LivemirrorException(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "the server's history has diverged from the mirror's: " + cause);
+    private static Status readStatus(SourceConnection replication) throws SQLException {
+        return replication
+                .queryRows(
+                        "IDENTIFY_SYSTEM",
+                        row -> new Status(row.getString(1), row.getInt(2), ReplicationSlot.parseLsn(row.getString(3))))
+                .getFirst();
     }
 }

@@ -59,6 +59,9 @@ public final class SourceChecker {
         requireCondition(
                 "(SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message')",
                 "the role cannot write heartbeats; grant it EXECUTE on pg_logical_emit_message");
+        requireCondition(
+                "NOT " + PositionReporter.MATCHES_STANDBY_NAMES,
+                "synchronous_standby_names matches the mirror, whose confirmations would count as a standby's; list the real standbys by name");
         if (testCondition("current_setting('max_slot_wal_keep_size') = '-1'")) {
             report.warnings.add(
                     "max_slot_wal_keep_size is unlimited, so a stopped mirror can fill the source's disk; set a limit");

@@ -7,8 +7,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.core.BaseConnection;
 import org.slf4j.LoggerFactory;
 
 /** A connection to a source. Any thread may close it, which fails the call that another thread is blocked in. */
@@ -34,7 +34,12 @@ public final class SourceConnection implements AutoCloseable {
     }
 
     public CopyManager getCopyManager() throws SQLException {
-        return connection.unwrap(PGConnection.class).getCopyAPI();
+        return connection.unwrap(BaseConnection.class).getCopyAPI();
+    }
+
+    /** Runs COPY TO STDOUT or START_REPLICATION. */
+    public CopyStream startCopy(String sql) throws SQLException {
+        return new CopyStream(connection.unwrap(BaseConnection.class).getQueryExecutor(), sql);
     }
 
     public void execute(String sql) throws SQLException {

@@ -97,6 +97,7 @@ public final class SourceServer {
         all.setProperty("socketTimeout", Integer.toString(purpose == Purpose.BULK ? 0 : SOCKET_TIMEOUT_SECONDS));
         if (purpose == Purpose.REPLICATION) {
             all.setProperty("replication", "database");
+            all.setProperty("allowEncodingChanges", "true");
             all.setProperty("preferQueryMode", "simple");
             all.setProperty("assumeMinServerVersion", "10");
         }

@@ -1,0 +1,171 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.postgres.schema.MappingState;
+import io.livemirror.connector.postgres.schema.MappingStore;
+import io.livemirror.connector.postgres.schema.TableMapping;
+import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.ReplicationStream;
+import io.livemirror.connector.postgres.source.ServerIdentity;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.core.error.LivemirrorException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds where a session's stream starts: at the saved position, once the server has shown that it has the history that
+ * the mirror applied, or in a new slot, after which every table is loaded (journal/source-history.md).
+ */
+final class StreamOpener {
+    private static final long PUBLICATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** The saved offset of a source whose rows no slot continues. */
+    private static final long NO_LSN = 0;
+
+    /** A stream, and the position and the state that precede its first message. */
+    record Start(ReplicationStream stream, SenderPosition position, MappingState state) {}
+
+    private final ConnectorContext context;
+    private final SessionScope scope;
+    private final LogWriter log;
+    private final SourceConnection control;
+    private final ReplicationSlot slot;
+    private volatile @Nullable String publicationProblem;
+
+    StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control) {
+        this.context = context;
+        this.scope = scope;
+        this.log = log;
+        this.control = control;
+        slot = context.slot();
+    }
+
+    /** Returns why {@link #openStream} is waiting for the publication, or null. */
+    @Nullable
+    String getPublicationProblem() {
+        return publicationProblem;
+    }
+
+    /** {@code isSlotUndecodable} tells that the previous session failed at WAL that the server cannot decode. */
+    Start openStream(boolean isSlotUndecodable) throws SQLException, IOException, InterruptedException {
+        SenderPosition saved = log.getSavedPosition();
+        MappingState state = saved.stateId() == 0 ? null : readState(saved.stateId());
+        if (state != null && state.identity().slotGeneration() > slot.generation()) {
+            throw new CancellationException("this node has not yet loaded the catalog version that reloads the source");
+        }
+        if (state != null && state.identity().slotGeneration() == slot.generation() && saved.offset() != NO_LSN) {
+            SourceConnection replication = connect(Purpose.REPLICATION);
+            ReplicationStream stream = resumeStream(replication, state.identity(), saved);
+            if (!isSlotUndecodable && checkPublication()) {
+                return new Start(
+                        stream,
+                        new SenderPosition(saved.offset(), context.store().upgradeState(state, saved.stateId())),
+                        state);
+            }
+            replication.close();
+        }
+        Map<String, TableMapping> mappings = new TreeMap<>();
+        if (state != null) {
+            discardRows(state, saved.stateId());
+            state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withLoaded(false)));
+        }
+        long startLsn;
+        try (SourceConnection connection = connect(Purpose.BULK)) {
+            slot.dropGenerations(connection, slot.generation() - 1);
+            startLsn = slot.createSlot(connection);
+        }
+        SourceConnection replication = connect(Purpose.REPLICATION);
+        state = new MappingState(ServerIdentity.read(replication, slot), mappings);
+        SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
+        return new Start(startStream(replication, startLsn), position, state);
+    }
+
+    /** A restored checkpoint can name a state that was deleted since. Any later state serves for a reload. */
+    private MappingState readState(long stateId) throws IOException {
+        try {
+            return context.store().readState(stateId);
+        } catch (NoSuchFileException exception) {
+            MappingState newest = context.store().findNewestState();
+            if (newest == null
+                    || (newest.identity().slotGeneration() >= slot.generation()
+                            && log.getSavedPosition().offset() != NO_LSN)) {
+                throw ServerIdentity.createHistoryError("the connector's state " + exception.getFile() + " is missing");
+            }
+            return newest;
+        }
+    }
+
+    /** The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. */
+    private ReplicationStream resumeStream(SourceConnection replication, ServerIdentity identity, SenderPosition saved)
+            throws SQLException {
+        identity.requirePosition(replication, saved.offset());
+        int fingerprint = MappingStore.getFingerprint(saved.stateId());
+        if (fingerprint == 0) {
+            identity.requireTimeline(replication, saved.offset());
+            slot.requireChangesAfter(control, saved.offset());
+            return startStream(replication, saved.offset());
+        }
+        ReplicationStream stream = startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1));
+        if (!stream.skipToBoundary(saved.offset(), fingerprint)) {
+            throw ServerIdentity.createDivergence(
+                    "its WAL lacks the record that the mirror applied at " + ReplicationSlot.formatLsn(saved.offset()));
+        }
+        return stream;
+    }
+
+    /**
+     * Marks every table as loading, and returns once that is saved and the publication is usable. No query can read the
+     * source's rows meanwhile, so its clock alone is a valid heartbeat, and the cluster's snapshot advances.
+     */
+    private void discardRows(MappingState state, long stateId) throws SQLException, InterruptedException {
+        for (TableMapping mapping : state.tables().values()) {
+            TableDefinition table = context.catalogs().getCatalog().tables().get(mapping.tableId());
+            if (table != null) {
+                log.getTransaction().beginLoad(table.schema());
+            }
+        }
+        log.commit(new SenderPosition(NO_LSN, stateId));
+        long pollNanos = System.nanoTime();
+        while (true) {
+            log.sendHeartbeat(HeartbeatEmitter.readClockMicros(control));
+            scope.sleepNanos(context.options().heartbeatIntervalMicros() * 1000);
+            if (log.getSavedPosition().offset() == NO_LSN && System.nanoTime() - pollNanos >= 0) {
+                if (checkPublication()) {
+                    return;
+                }
+                slot.dropGenerations(control, slot.generation());
+                pollNanos = System.nanoTime() + PUBLICATION_POLL_NANOS;
+            }
+        }
+    }
+
+    private boolean checkPublication() throws SQLException {
+        try {
+            Publication.read(control, context.publicationName());
+            publicationProblem = null;
+            return true;
+        } catch (LivemirrorException exception) {
+            publicationProblem = exception.getMessage();
+            return false;
+        }
+    }
+
+    /** The caller first checks the slot's position, because a slot that has advanced may be in use by another cluster. */
+    private ReplicationStream startStream(SourceConnection replication, long startLsn) throws SQLException {
+        slot.terminateSender(control);
+        return new ReplicationStream(replication, slot, context.publicationName(), startLsn);
+    }
+
+    private SourceConnection connect(Purpose purpose) throws SQLException {
+        return scope.addResource(context.server().connect(purpose));
+    }
+}

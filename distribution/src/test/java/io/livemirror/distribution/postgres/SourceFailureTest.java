@@ -1,0 +1,230 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.distribution.fixture.TestPostgres;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores, switchovers, copies of the cluster, and values, messages and settings that could stop a source. */
+class SourceFailureTest extends MirrorTestBase {
+    private static final String CREATE_TABLE =
+            "CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item VALUES (1, 'a')";
+    private static final String LIST_SLOTS =
+            "SELECT slot_name, active_pid FROM pg_replication_slots WHERE database = current_database()";
+    private static TestPostgres oldestPostgres;
+
+    @BeforeAll
+    static void startOldestVersion() throws Exception {
+        oldestPostgres = new TestPostgres(TestPostgres.OLDEST_VERSION);
+    }
+
+    @AfterAll
+    static void stopOldestVersion() {
+        oldestPostgres.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 18})
+    void restoredServerIsAnErrorUntilTheSourceIsReloaded(int version) throws Exception {
+        TestPostgres server = startMirroring(version);
+        server.saveCopy();
+        shard.execute("INSERT INTO item VALUES (2, 'lost')");
+        assertEqualNow(shard, "TABLE item");
+        server.restoreCopy();
+        shard.execute(
+                "INSERT INTO item VALUES (3, 'new')",
+                "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 4000000))");
+
+        waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("diverged", "lacks the record", "RELOAD"));
+        cluster.getProcesses().kill();
+        cluster.startStoppedNodes();
+        waitUntil(() -> assertThat(queryStatus(shard, "state, error"))
+                .startsWith("error|")
+                .contains("lacks the record"));
+
+        cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+        assertEqualAfterLoad(shard, "TABLE item");
+        assertThat(queryMirror(shard, "SELECT id FROM item")).containsExactlyInAnyOrder("1", "3");
+        assertThat(shard.queryRows(LIST_SLOTS)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 18})
+    void oneStatementRepairsASwitchoverWithoutASlot(int version) throws Exception {
+        try (TestPostgres standby = startMirroring(version).createStandby()) {
+            standby.promote();
+            Shard promoted = new Shard(standby.getPort(), shard.name());
+            promoted.execute("UPDATE item SET note = 'promoted'");
+            String statement = "ALTER SOURCE %s CONNECTION '%s'".formatted(shard.name(), promoted.formatUrl());
+            assertThatThrownBy(() -> cluster.execute(statement)).hasMessageContainingAll("does not exist", "RELOAD");
+
+            cluster.execute(statement + " RELOAD");
+            assertEqualAfterLoad(promoted, "TABLE item");
+            promoted.execute("INSERT INTO item VALUES (2, 'b')");
+            assertEqualNow(promoted, "TABLE item");
+            assertThat(shard.queryRows(LIST_SLOTS)).isEmpty();
+        }
+    }
+
+    @Test
+    void copiedClusterTouchesOnlyItsOwnSlot() throws Exception {
+        startMirroring(18);
+        List<String> originalSlots = shard.queryRows(LIST_SLOTS);
+        Path directory = Files.createTempDirectory("livemirror-copy");
+        Commands.run(
+                        new ProcessBuilder(
+                                "cp",
+                                "-a",
+                                cluster.getDirectory().resolve("objects").toString(),
+                                directory.toString()),
+                        "")
+                .requireSuccess();
+        try (TestCluster copy = new TestCluster(directory, 3, "1g")) {
+            assertThat(copy.queryRows("SELECT state, error FROM system.sources").getFirst())
+                    .startsWith("paused|")
+                    .contains("RESUME");
+            assertThatThrownBy(() -> copy.execute("ALTER SOURCE %s RELOAD".formatted(shard.name())))
+                    .hasMessageContaining("is paused");
+            assertThat(shard.queryRows(LIST_SLOTS)).isEqualTo(originalSlots);
+
+            copy.execute("ALTER SOURCE %s RESUME".formatted(shard.name()));
+            shard.execute("INSERT INTO item VALUES (2, 'b')");
+            waitUntil(() -> assertThat(copy.queryRows("TABLE item")).containsExactlyInAnyOrder("1|a", "2|b"));
+            assertThat(shard.queryRows(LIST_SLOTS)).hasSize(2);
+            copy.execute("DROP SOURCE " + shard.name());
+        }
+        assertThat(shard.queryRows(LIST_SLOTS)).isEqualTo(originalSlots);
+        assertEqualNow(shard, "TABLE item");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, SQL_ASCII, e9", "18, SQL_ASCII, e9", "18, WIN1252, 81"})
+    void invalidByteFailsOnlyItsTable(int version, String encoding, String invalidByte) throws Exception {
+        shard = new Shard(getServer(version).getPort(), shard.name() + "_encoded");
+        try (Connection connection = getServer(version).connect()) {
+            Sql.execute(
+                    connection,
+                    "CREATE DATABASE %s TEMPLATE template0 ENCODING '%s'".formatted(shard.name(), encoding));
+        }
+        shard.execute(
+                "CREATE PUBLICATION mirror FOR ALL TABLES",
+                CREATE_TABLE,
+                "CREATE TABLE other (id int PRIMARY KEY, größe text)");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item UNION ALL TABLE other");
+
+        shard.execute(
+                "INSERT INTO item VALUES (2, convert_from('\\x63%s', '%s'))".formatted(invalidByte, encoding),
+                "INSERT INTO other VALUES (1, 'café €')");
+        assertEqualNow(shard, "TABLE other");
+        assertTableFails(shard, "item", "byte sequence");
+        shard.execute("UPDATE item SET note = 'é'");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 18})
+    void snapshotAdvancesWithoutThePublicationAndTheRowsReturnWithIt(int version) throws Exception {
+        startMirroring(version);
+        shard.execute(
+                "DROP PUBLICATION mirror",
+                "INSERT INTO item VALUES (2, 'b')",
+                "CREATE PUBLICATION mirror FOR ALL TABLES");
+        waitUntilEqual(shard, "TABLE item");
+
+        shard.execute("DROP PUBLICATION mirror", "DELETE FROM item WHERE id = 1");
+        assertTableFails(shard, "item", "does not exist");
+        shard.execute("CREATE PUBLICATION mirror FOR ALL TABLES");
+        assertEqualAfterLoad(shard, "TABLE item");
+        waitUntil(() -> assertThat(queryStatus(shard, "state")).isEqualTo("active"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 18})
+    void foreignMessagesAreIgnoredAndAnOversizedRowFailsOnlyItsTable(int version) throws Exception {
+        startMirroring(version);
+        shard.execute(
+                """
+                SELECT pg_logical_emit_message(is_transactional, slot_name, content)
+                FROM pg_replication_slots, unnest('{t,f}'::bool[]) is_transactional,
+                     unnest(ARRAY['', 'text', '99999999999999999']) content""",
+                "SELECT pg_logical_emit_message(false, 'large', repeat('x', 70000000))",
+                "INSERT INTO item VALUES (2, 'b')");
+        assertEqualNow(shard, "TABLE item");
+
+        shard.execute("INSERT INTO item VALUES (3, repeat('x', 500000000))");
+        assertTableFails(shard, "item", "exceeds the limit");
+        shard.execute("DELETE FROM item WHERE id = 3");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 18})
+    void commitsFinishWhenEveryReceiverCanBeTheSynchronousStandby(int version) throws Exception {
+        startMirroring(version);
+        shard.execute("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()");
+        try (Connection connection = shard.connect()) {
+            assertThat(Commands.runLivemirror("source", "check", shard.formatUrl())
+                            .requireFailure())
+                    .contains("synchronous_standby_names");
+            connection.setNetworkTimeout(Runnable::run, 60_000);
+            Sql.execute(connection, "INSERT INTO item VALUES (2, 'b')");
+            Sql.execute(connection, "ALTER TABLE item ADD size int DEFAULT 4; INSERT INTO item VALUES (3, 'c', 5)");
+            Sql.execute(connection, "CREATE INDEX ON item (note)");
+            waitUntil(() -> assertThat(shard.queryRows("SELECT DISTINCT sync_state FROM pg_stat_replication"))
+                    .containsExactly("async"));
+            assertEqualAfterLoad(shard, "TABLE item");
+        } finally {
+            shard.execute("ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()");
+        }
+    }
+
+    @Test
+    void sourceIsActivatedOnlyWhenQueriesCanReadIt() throws Exception {
+        cluster.execute("CREATE SOURCE idle WITH (staged = true)");
+        waitUntil(() -> assertThatThrownBy(() -> cluster.execute("ALTER SOURCE idle ACTIVATE"))
+                .hasMessageContaining("no watermark"));
+
+        String activate = "ALTER SOURCE %s ACTIVATE".formatted(shard.name());
+        shard.execute(
+                "CREATE TABLE event (id int PRIMARY KEY, due timestamp); INSERT INTO event SELECT generate_series(1, 5000)");
+        cluster.execute(shard.formatCreateSource() + " WITH (staged = true, load_rows_per_second = 10)");
+        assertThatThrownBy(() -> cluster.execute(activate)).hasMessageContaining("cannot be activated");
+        waitUntil(() ->
+                assertThatThrownBy(() -> cluster.execute(activate)).hasMessageContainingAll("it is loading", "event"));
+
+        shard.execute("TRUNCATE event; INSERT INTO event VALUES (1, '294270-01-01')");
+        cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+        waitUntil(() -> assertThatThrownBy(() -> cluster.execute(activate)).hasMessageContaining("it has failed"));
+        shard.execute("UPDATE event SET due = NULL");
+        waitUntil(() -> cluster.execute(activate));
+        assertEqualNow(shard, "TABLE event");
+    }
+
+    private static TestPostgres getServer(int version) {
+        return version == TestPostgres.OLDEST_VERSION ? oldestPostgres : postgres;
+    }
+
+    private TestPostgres startMirroring(int version) throws Exception {
+        shard = Shard.create(getServer(version), shard.name() + "_" + version);
+        shard.execute(CREATE_TABLE);
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        return getServer(version);
+    }
+}
