@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +45,12 @@ final class Connector {
 
     List<String> getServers() {
         return servers;
+    }
+
+    /** Makes {@code server}, which may have newer definitions than the others, the first to be asked for them. */
+    void preferServer(String server) {
+        servers.addIfAbsent(server);
+        servers.sort(Comparator.comparing(other -> !other.equals(server)));
     }
 
     void addServers(List<String> addresses) {

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -133,11 +131,7 @@ final class ResendBuffer {
 
     private FileChannel openSpillFile() throws IOException {
         if (spillFile == null) {
-            spillFile = FileChannel.open(
-                    Files.createTempFile("livemirror-transaction", ".tmp"),
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE);
+            spillFile = TemporaryFiles.openTransactionFile();
         }
         return spillFile;
     }

@@ -3,6 +3,7 @@ package io.livemirror.client;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.BatchHeader;
+import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.netty.channel.Channel;
@@ -10,6 +11,7 @@ import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,8 @@ final class SourceSender {
     private final Connector connector;
     private final EventLoop eventLoop;
     private final ProgressListener progressListener;
-    private final long senderId = new SecureRandom().nextLong();
+    private long generation;
+    private long senderId = new SecureRandom().nextLong();
     private final ResendBuffer buffer = new ResendBuffer();
     private @Nullable Attempt attempt;
     private @Nullable String previousServer;
@@ -62,6 +65,16 @@ final class SourceSender {
         waitUntil(() -> hasOpened, NO_TIMEOUT);
     }
 
+    /** Closes this sender, and returns one with its identity, which is fenced whenever this one is. */
+    synchronized SourceSender createSuccessor() {
+        close();
+        SourceSender successor = new SourceSender(sourceName, options, connector, eventLoop, progressListener);
+        successor.senderId = senderId;
+        successor.generation = generation;
+        successor.attemptNumber = attemptNumber;
+        return successor;
+    }
+
     long getSavedSequence() {
         return savedSequence;
     }
@@ -78,9 +91,11 @@ final class SourceSender {
     }
 
     synchronized void enqueue(BatchHeader header, byte[] encodedBatch) {
-        waitUntil(this::isWritable, NO_TIMEOUT);
-        buffer.add(header.getLastSequence(), encodedBatch);
-        eventLoop.execute(this::sendBatches);
+        for (byte[] part : BatchPart.splitBatch(header, encodedBatch)) {
+            waitUntil(this::isWritable, NO_TIMEOUT);
+            buffer.add(header.getLastSequence(), part);
+            eventLoop.execute(this::sendBatches);
+        }
     }
 
     synchronized boolean awaitAcknowledged(Duration timeout) {
@@ -150,7 +165,12 @@ final class SourceSender {
         Attempt next = new Attempt();
         attempt = next;
         next.connection = connector.connect(
-                eventLoop, server, sourceName, new ConnectionAttempt(senderId, ++attemptNumber), timeoutMillis, next);
+                eventLoop,
+                server,
+                sourceName,
+                new ConnectionAttempt(senderId, ++attemptNumber, generation),
+                timeoutMillis,
+                next);
     }
 
     /** Skips the node of the attempt that has just ended, because a silent one would cost a second timeout. */
@@ -208,7 +228,11 @@ final class SourceSender {
                         leaderAddress = redirect.leaderAddress();
                         disconnect();
                     }
-                    case IngestMessage.Failure rejection -> fail(rejection.toException());
+                    case IngestMessage.Accepted accepted -> generation = accepted.generation();
+                    case IngestMessage.Failure rejection -> {
+                        connector.preferServer(Objects.requireNonNull(previousServer));
+                        fail(rejection.toException());
+                    }
                     default -> {}
                 }
             }

@@ -37,6 +37,16 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
         return sender.awaitAcknowledged(timeout);
     }
 
+    /**
+     * Discards what is unsaved, and returns a writer that continues after the saved sequence, as after a rejection. Unlike
+     * {@link IngestClient#openSource}, it fails if another writer has superseded this one.
+     */
+    public SourceWriter reopenSource() {
+        SourceSender successor = sender.createSuccessor();
+        successor.open();
+        return new SourceWriter(successor);
+    }
+
     /** Disconnects without waiting; call {@link #awaitSaved} first. */
     @Override
     public void close() {

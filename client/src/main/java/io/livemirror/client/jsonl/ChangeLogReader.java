@@ -30,6 +30,14 @@ public final class ChangeLogReader {
     private long openTimestamp;
     private @Nullable Long lastCommitTimestamp;
 
+    private CommitListener commitListener = (_, _, _) -> {};
+    private long openSequence;
+    private long previousLineNumber;
+
+    interface CommitListener {
+        void onCommit(long sequence, long commitTimestamp, LineReader line);
+    }
+
     /** Creates a reader that calls {@code tableSupplier} again when a record does not match the definitions it has. */
     public ChangeLogReader(ChangeBatchBuilder writer, Supplier<Description> tableSupplier) {
         this.writer = writer;
@@ -42,7 +50,7 @@ public final class ChangeLogReader {
      */
     public void copyRecords(InputStream input) throws IOException {
         try {
-            copyLines(new LineReader(input, writer::flush));
+            copyLines(new LineReader(input, previousLineNumber, writer::flush));
         } finally {
             if (writer.isInTransaction()) {
                 writer.rollback();
@@ -53,12 +61,23 @@ public final class ChangeLogReader {
         }
     }
 
+    /** Prepares for an input that follows {@code lineNumber} lines, whose last commit had {@code commitTimestamp}. */
+    void resumeAfter(long lineNumber, @Nullable Long commitTimestamp, CommitListener listener) {
+        previousLineNumber = lineNumber;
+        lastCommitTimestamp = commitTimestamp;
+        commitListener = listener;
+    }
+
+    boolean hasStaleDefinitions() {
+        return !schemas.isEmpty() && !tableSupplier.get().tables().equals(schemas);
+    }
+
     private void copyLines(LineReader line) throws IOException {
         try {
             while (line.advance()) {
                 ChangeRecord parsed = parseLine(line);
                 if (parsed != null) {
-                    applyRecord(parsed, line.getLineNumber());
+                    applyRecord(parsed, line);
                 }
             }
         } catch (JsonProcessingException e) {
@@ -118,14 +137,15 @@ public final class ChangeLogReader {
         return table;
     }
 
-    private void applyRecord(ChangeRecord parsed, long lineNumber) {
+    private void applyRecord(ChangeRecord parsed, LineReader line) {
         String operation = requireField(parsed.operation, "op");
         switch (operation) {
             case "begin" -> {
                 long commitTimestamp = requireField(parsed.commitTimestamp, "commit_timestamp");
-                writer.beginTransaction(requireField(parsed.sequence, "sequence"), commitTimestamp);
+                openSequence = requireField(parsed.sequence, "sequence");
+                writer.beginTransaction(openSequence, commitTimestamp);
                 openTimestamp = commitTimestamp;
-                beginLineNumber = lineNumber;
+                beginLineNumber = line.getLineNumber();
             }
             case "insert" -> writer.insert(requireRow(parsed));
             case "update" -> writer.update(parsed.hasKey ? requireKey(parsed) : requireRow(parsed), requireRow(parsed));
@@ -136,6 +156,7 @@ public final class ChangeLogReader {
             case "commit" -> {
                 writer.commit();
                 lastCommitTimestamp = openTimestamp;
+                commitListener.onCommit(openSequence, openTimestamp, line);
             }
             case "heartbeat" -> writer.heartbeat(requireField(parsed.timestamp, "timestamp"));
             default ->

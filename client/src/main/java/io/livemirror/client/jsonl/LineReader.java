@@ -23,9 +23,11 @@ final class LineReader {
     private int nextStart;
     private int limit;
     private long lineNumber;
+    private long discardedBytes;
 
     /** Creates a reader that calls {@code idleListener} before a read that may block. */
-    LineReader(InputStream input, Runnable idleListener) {
+    LineReader(InputStream input, long previousLineNumber, Runnable idleListener) {
+        lineNumber = previousLineNumber;
         this.input = input;
         this.idleListener = idleListener;
     }
@@ -60,6 +62,11 @@ final class LineReader {
         return lineEnd - lineStart;
     }
 
+    /** Returns the number of bytes of the input up to the end of the current line. */
+    long getEndOffset() {
+        return discardedBytes + nextStart;
+    }
+
     long getLineNumber() {
         return lineNumber;
     }
@@ -90,6 +97,7 @@ final class LineReader {
         if (nextStart > 0) {
             System.arraycopy(buffer, nextStart, buffer, 0, limit - nextStart);
             limit -= nextStart;
+            discardedBytes += nextStart;
             nextStart = 0;
         }
         if (limit == MAX_LINE_BYTES) {

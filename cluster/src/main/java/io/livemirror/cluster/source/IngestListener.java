@@ -11,6 +11,9 @@ public interface IngestListener {
         return null;
     }
 
+    /** Precedes {@link #onOpened} with the generation that the sender names when it reconnects. */
+    default void onAccepted(long generation) {}
+
     /** Precedes {@link #onOpened} with the position that was saved with {@code savedSequence}. */
     default void onResumePosition(SenderPosition position) {}
 

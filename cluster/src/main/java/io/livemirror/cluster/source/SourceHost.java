@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     @Override
     public SortedMap<Integer, SourceStore> getStores() {
         return node.getStores();
+    }
+
+    /** Makes senders wait while {@code check}, which must not block, finds no room on the disk. */
+    public void setDiskSpaceCheck(BooleanSupplier check) {
+        loop.execute(() -> node.getLog().setDiskSpaceCheck(check));
     }
 
     public ClusterWatermarks getWatermarks() {

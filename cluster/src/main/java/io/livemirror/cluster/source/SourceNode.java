@@ -4,17 +4,19 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
-import io.livemirror.cluster.source.ingest.BatchValidator;
+import io.livemirror.cluster.source.ingest.IngestEnvironment;
 import io.livemirror.cluster.source.ingest.SenderStream;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
 import io.livemirror.cluster.source.watermark.WatermarkExchange;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.ReplicatedLog;
 import io.livemirror.log.wal.WalEnvironment;
@@ -47,7 +49,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ReplicatedLog log;
     private final ReplayEnvironment replayEnvironment;
     private final WatermarkExchange exchange;
-    private final BatchValidator validator;
+    private final IngestEnvironment ingestEnvironment;
     private final ObjectRepairs repairs;
     private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
     private final ConcurrentSkipListMap<Integer, SourceStore> stores = new ConcurrentSkipListMap<>();
@@ -85,10 +87,12 @@ public final class SourceNode implements IngestService, ServingStores {
                 catchUpExecutor,
                 restoreExecutor,
                 environment.readExecutor(),
-                options.checkpointInterval());
+                options.checkpointInterval(),
+                new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2));
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());
         repairs = new ObjectRepairs(transport, replayEnvironment);
-        validator = new BatchValidator(catalogs);
+        ingestEnvironment = new IngestEnvironment(
+                catalogs, clock, logExecutor, environment.readExecutor(), replayEnvironment.largeBatchMemory());
         for (int sourceId : log.getRecoveredGroupIds()) {
             SourceDefinition definition = catalog.sources().get(sourceId);
             if (definition != null) {
@@ -111,7 +115,7 @@ public final class SourceNode implements IngestService, ServingStores {
 
     @Override
     public IngestStream openStream(int sourceId, IngestListener listener) {
-        SenderStream stream = new SenderStream(listener, validator, logExecutor, clock);
+        SenderStream stream = new SenderStream(listener, ingestEnvironment);
         logExecutor.execute(() -> {
             SourceReplica replica = replicas.get(sourceId);
             SourceDefinition definition = catalog.sources().get(sourceId);

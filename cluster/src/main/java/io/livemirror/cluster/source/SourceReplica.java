@@ -78,7 +78,7 @@ final class SourceReplica {
     }
 
     void attachStream(SenderStream stream) {
-        ingest.attach(stream);
+        ingest.attach(stream, committed.getState());
     }
 
     /** Returns whether the voters are those of the placement, and this member counts in quorums and serves if it should. */

@@ -13,6 +13,8 @@ public enum HeapShare {
     HISTORY(8),
     LOG_BODIES(7),
     LOG_HEADERS(6),
+    /** Batches that wait for the log, and large ones while they are validated or replayed. */
+    INGEST(8),
     SQL_SESSIONS(6),
     /** Unused arrays that are kept for new history. */
     HISTORY_ARRAY_POOL(1);

@@ -26,7 +26,7 @@ public final class JsonParser {
     static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
     private static final Pattern NUMBER = Pattern.compile("-?(?:0|[1-9]\\d*+)(?:\\.\\d++)?(?:[eE][+-]?\\d++)?");
     /** Bounds the normalized text, in which a short number such as 1e100000 is long. */
-    private static final int MAX_DIGIT_COUNT = 1 << 24;
+    static final int MAX_DIGIT_COUNT = 1 << 24;
 
     private final String text;
     private int index;

@@ -13,13 +13,7 @@ import java.util.TreeMap;
 /** A parsed jsonb value. {@link #format} gives PostgreSQL's normalized text. */
 public sealed interface JsonValue {
     /** The order of an object's keys: shorter first, then by UTF-8 bytes. */
-    Comparator<String> KEY_ORDER = (left, right) -> {
-        byte[] leftBytes = left.getBytes(UTF_8);
-        byte[] rightBytes = right.getBytes(UTF_8);
-        return leftBytes.length != rightBytes.length
-                ? leftBytes.length - rightBytes.length
-                : Arrays.compareUnsigned(leftBytes, rightBytes);
-    };
+    Comparator<String> KEY_ORDER = (left, right) -> compareKeys(left.getBytes(UTF_8), right.getBytes(UTF_8));
 
     record JsonNull() implements JsonValue {}
 
@@ -38,6 +32,10 @@ public sealed interface JsonValue {
             sorted.putAll(members);
             members = Collections.unmodifiableMap(sorted);
         }
+    }
+
+    static int compareKeys(byte[] left, byte[] right) {
+        return left.length != right.length ? left.length - right.length : Arrays.compareUnsigned(left, right);
     }
 
     /** Returns {@code text} as a JSON string literal. */

@@ -45,7 +45,8 @@ public final class ValueValidator {
                 (length == 1 || length > Numeric.HEADER_LENGTH)
                         && length < Numeric.MAX_INTEGER_DIGITS
                         && isCanonical(type, data, start, length);
-            case JSON, JSONB -> Utf8.isValidText(data, start, length) && isCanonical(type, data, start, length);
+            case JSONB -> Utf8.isValidText(data, start, length) && JsonbValidator.isNormalized(data, start, length);
+            case JSON -> Utf8.isValidText(data, start, length) && isCanonical(type, data, start, length);
             default -> false;
         };
     }

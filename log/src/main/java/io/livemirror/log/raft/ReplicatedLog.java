@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -40,6 +41,7 @@ public final class ReplicatedLog implements Closeable {
     private final WriteDelayMonitor writeDelays;
     private final TransferSchedule transferSchedule;
     private IntConsumer unknownGroupHandler = _ -> {};
+    private BooleanSupplier diskSpaceCheck = () -> true;
     private long nextTickNanos;
     private long nextDeadlineNanos;
     private long entryCount;
@@ -92,6 +94,11 @@ public final class ReplicatedLog implements Closeable {
      */
     public void setUnknownGroupHandler(IntConsumer handler) {
         unknownGroupHandler = handler;
+    }
+
+    /** Sets the check that the disk has room for new data. While it fails, the log counts as full. */
+    public void setDiskSpaceCheck(BooleanSupplier check) {
+        diskSpaceCheck = check;
     }
 
     /** Discards a group for ever. */
@@ -233,7 +240,9 @@ public final class ReplicatedLog implements Closeable {
     }
 
     private boolean isFull() {
-        return wal.getLiveBytes() > options.budgetBytes() || entryCount > options.maxEntryCount();
+        return wal.getLiveBytes() > options.budgetBytes()
+                || entryCount > options.maxEntryCount()
+                || !diskSpaceCheck.getAsBoolean();
     }
 
     private int computeSpeedFlags() {

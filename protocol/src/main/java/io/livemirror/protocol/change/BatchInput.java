@@ -137,10 +137,15 @@ final class BatchInput {
         }
     }
 
+    /** Refuses to allocate more than a batch of {@code decodedBytes} needs. */
+    void limitAllocation(int decodedBytes) {
+        allocationBudget = 2L * decodedBytes + Long.BYTES;
+    }
+
     private void chargeAllocation(long byteCount) {
         allocationBudget -= byteCount;
         if (allocationBudget < 0) {
-            throw createMalformed("it decodes to more than %d bytes".formatted(2L * ChangeBatchCodec.MAX_BATCH_BYTES));
+            throw createMalformed("it decodes to more bytes than it declares");
         }
     }
 

@@ -36,13 +36,23 @@ public class ChangeBatchBuilder {
     private long firstSequence;
     private int fragmentIndex;
     private int decodedBytes;
+    private int transactionStartBytes;
     private boolean isInTransaction;
     private boolean hasUnflushedRecords;
+    private boolean requiresCurrentDefinitions;
 
     /** Creates a builder whose heartbeats cover {@code coveredSequence} until a transaction begins. */
     public ChangeBatchBuilder(long coveredSequence, BatchConsumer consumer) {
         this.consumer = consumer;
         firstSequence = coveredSequence + 1;
+    }
+
+    /**
+     * Makes the cluster refuse, with SQLSTATE 40001, every change whose table has a newer definition. By default it refuses
+     * only those that would lose a value or digits.
+     */
+    public final void requireCurrentDefinitions() {
+        requiresCurrentDefinitions = true;
     }
 
     public final boolean isInTransaction() {
@@ -63,13 +73,16 @@ public class ChangeBatchBuilder {
             commitTimestamps = Arrays.copyOf(commitTimestamps, 2 * transactionCount);
         }
         commitTimestamps[transactionCount++] = commitTimestampMicros;
+        transactionStartBytes = decodedBytes;
         decodedBytes += 2 * Long.BYTES;
         isInTransaction = true;
     }
 
     public final void insert(ChangeRow row) {
         TableBuffer table = prepareTable(row.getSchema());
-        finishChange(table, table.appendInsert(row, transactionCount - 1));
+        if (!finishChange(table, table.appendInsert(row, transactionCount - 1))) {
+            insert(row);
+        }
     }
 
     /** Updates the row whose key is in {@code row}. Omitted columns keep their values. */
@@ -84,12 +97,16 @@ public class ChangeBatchBuilder {
             throw new IllegalArgumentException("key and row have different table definitions");
         }
         TableBuffer table = prepareTable(row.getSchema());
-        finishChange(table, table.appendUpdate(key, row, transactionCount - 1));
+        if (!finishChange(table, table.appendUpdate(key, row, transactionCount - 1))) {
+            update(key, row);
+        }
     }
 
     public final void delete(ChangeRow key) {
         TableBuffer table = prepareTable(key.getSchema());
-        finishChange(table, table.appendDelete(key, transactionCount - 1));
+        if (!finishChange(table, table.appendDelete(key, transactionCount - 1))) {
+            delete(key);
+        }
     }
 
     /** Deletes this source's rows of {@code table}. */
@@ -120,6 +137,7 @@ public class ChangeBatchBuilder {
         checkInTransaction(true, "rollback");
         isInTransaction = false;
         transactionCount--;
+        decodedBytes = transactionStartBytes;
         changedTables.forEach(table -> table.removeTransaction(transactionCount));
         changedTables.removeIf(TableBuffer::isEmpty);
         if (transactionCount == 0) {
@@ -166,13 +184,19 @@ public class ChangeBatchBuilder {
         return table;
     }
 
-    private void finishChange(TableBuffer table, int changeBytes) {
+    /** Returns false if the change must be added again, because a large row shares no batch with other transactions. */
+    private boolean finishChange(TableBuffer table, int changeBytes) {
         if (changeBytes > MAX_ROW_BYTES) {
             table.removeLastChange();
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "table \"%s\": a row of %d bytes exceeds the limit of %d"
                             .formatted(table.getSchema().formatName(), changeBytes, MAX_ROW_BYTES));
+        }
+        if (changeBytes > TARGET_BATCH_BYTES / 2 && transactionCount > 1) {
+            table.removeLastChange();
+            emitBatch(BatchHeader.NO_HEARTBEAT);
+            return false;
         }
         if (table.getChangeCount() == 1) {
             changedTables.add(table);
@@ -182,6 +206,7 @@ public class ChangeBatchBuilder {
         if (decodedBytes >= SPLIT_BATCH_BYTES) {
             flush();
         }
+        return true;
     }
 
     private void emitBatch(long heartbeatTimestamp) {
@@ -191,7 +216,8 @@ public class ChangeBatchBuilder {
                 isInTransaction,
                 Arrays.copyOf(commitTimestamps, transactionCount),
                 heartbeatTimestamp);
-        ChangeBatchCodec.writeHeader(header, output);
+        ChangeBatchCodec.writeHeader(header, decodedBytes, output);
+        output.writeUnsigned(requiresCurrentDefinitions ? 1 : 0);
         output.writeUnsigned(changedTables.size());
         changedTables.forEach(table -> table.drainTo(output));
         changedTables.clear();

@@ -4,11 +4,15 @@ import static io.livemirror.protocol.change.BatchInput.createMalformed;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +21,18 @@ import org.jspecify.annotations.Nullable;
  * varints, and each array is frame-of-reference and bit-packed.
  *
  * <pre>
- * batch:  format version, first sequence, fragment index, flags, [heartbeat], transaction count, commit timestamps,
- *         table count, tables, 8 zero bytes
- * table:  id, version, change count, operations, transaction index deltas, row columns, key columns
+ * batch:  format version, decoded bytes, first sequence, fragment index, flags, [heartbeat], transaction count,
+ *         commit timestamps, whether it requires current definitions, table count, tables, 8 zero bytes
+ * table:  id, version, change count, operations, transaction index deltas, row columns, key columns, rounded columns
  * column: id, type OID, type modifier, union of states, [states], values or lengths, [plain or LZ4 bytes]
  * </pre>
+ *
+ * Version 1, which old logs hold, lacks the decoded bytes, the requirement and the rounded columns.
  */
 public final class ChangeBatchCodec {
     public static final int MAX_BATCH_BYTES = 32 << 20;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int MAX_ELEMENT_COUNT = 1 << 17;
     private static final int MAX_COLUMN_COUNT = 1600;
     private static final int ENDS_INSIDE_TRANSACTION = 1;
@@ -35,7 +41,14 @@ public final class ChangeBatchCodec {
     private ChangeBatchCodec() {}
 
     public static BatchHeader decodeHeader(ByteBuffer encoded) {
-        return readHeader(new BatchInput(encoded, null));
+        BatchInput input = new BatchInput(encoded, null);
+        readPrefix(input);
+        return readHeader(input);
+    }
+
+    /** Returns about how much memory the decoded batch takes. A version 1 batch does not say, and gives 0. */
+    public static int readDecodedBytes(byte[] encoded) {
+        return Math.max(0, readPrefix(new BatchInput(ByteBuffer.wrap(encoded), null)));
     }
 
     /** Decodes a batch that {@link #decodeAndValidate} has accepted. */
@@ -54,8 +67,9 @@ public final class ChangeBatchCodec {
         return readBatch(new BatchInput(encoded, null), schemas, true);
     }
 
-    static void writeHeader(BatchHeader header, BatchOutput output) {
+    static void writeHeader(BatchHeader header, int decodedBytes, BatchOutput output) {
         output.writeUnsigned(FORMAT_VERSION);
+        output.writeUnsigned(decodedBytes);
         output.writeUnsigned(header.firstSequence());
         output.writeUnsigned(header.fragmentIndex());
         output.writeUnsigned((header.endsInsideTransaction() ? ENDS_INSIDE_TRANSACTION : 0)
@@ -67,11 +81,21 @@ public final class ChangeBatchCodec {
         output.writePacked(header.commitTimestamps(), header.getTransactionCount());
     }
 
-    private static BatchHeader readHeader(BatchInput input) {
+    /** Returns the declared decoded bytes, or -1 for version 1. */
+    private static int readPrefix(BatchInput input) {
         long formatVersion = input.readUnsigned();
+        if (formatVersion == 1) {
+            return -1;
+        }
         if (formatVersion != FORMAT_VERSION) {
             throw createMalformed("its format version is %d, not %d".formatted(formatVersion, FORMAT_VERSION));
         }
+        int decodedBytes = input.readBounded("decodedBytes", MAX_BATCH_BYTES);
+        input.limitAllocation(decodedBytes);
+        return decodedBytes;
+    }
+
+    private static BatchHeader readHeader(BatchInput input) {
         long firstSequence = input.readUnsigned();
         int fragmentIndex = input.readBounded("fragmentIndex", Integer.MAX_VALUE);
         int flags = input.readBounded("flags", HAS_HEARTBEAT);
@@ -88,11 +112,17 @@ public final class ChangeBatchCodec {
     }
 
     private static ChangeBatch readBatch(BatchInput input, SchemaResolver schemas, boolean validates) {
+        boolean isVersion1 = readPrefix(input) < 0;
+        if (isVersion1 && validates) {
+            throw createMalformed("its format version is 1, not " + FORMAT_VERSION);
+        }
         BatchHeader header = readHeader(input);
+        boolean requiresCurrentVersion = !isVersion1 && input.readBounded("requiresCurrentDefinitions", 1) == 1;
         int tableCount = input.readBounded("tableCount", MAX_ELEMENT_COUNT);
         List<TableChanges> tables = new ArrayList<>();
         for (int tableIndex = 0; tableIndex < tableCount; tableIndex++) {
-            TableChanges table = readTable(input, header.getTransactionCount(), schemas, validates);
+            TableChanges table = readTable(
+                    input, header.getTransactionCount(), schemas, validates, isVersion1, requiresCurrentVersion);
             if (table != null) {
                 tables.add(table);
             }
@@ -111,7 +141,12 @@ public final class ChangeBatchCodec {
     }
 
     private static @Nullable TableChanges readTable(
-            BatchInput input, int transactionCount, SchemaResolver schemas, boolean validates) {
+            BatchInput input,
+            int transactionCount,
+            SchemaResolver schemas,
+            boolean validates,
+            boolean isVersion1,
+            boolean requiresCurrentVersion) {
         int tableId = input.readBounded("tableId", Integer.MAX_VALUE);
         int version = input.readBounded("schemaVersion", Integer.MAX_VALUE);
         int changeCount = input.readBounded("changeCount", MAX_ELEMENT_COUNT);
@@ -125,6 +160,13 @@ public final class ChangeBatchCodec {
         }
         List<SentColumn> sentRows = readColumns(input, rowCount);
         List<SentColumn> sentKeys = readColumns(input, keyCount);
+        Map<Integer, DataType> roundedTypes = isVersion1 ? Map.of() : readRoundedTypes(input, sentRows);
+        if (validates) {
+            int[] columnIds = new int[sentRows.size()];
+            Arrays.setAll(columnIds, index -> sentRows.get(index).id());
+            schemas.noteWrittenTable(
+                    new WrittenTable(tableId, version, columnIds, roundedTypes, requiresCurrentVersion));
+        }
         TableSchema schema = schemas.findSchema(tableId, version);
         if (schema == null) {
             return null;
@@ -147,6 +189,15 @@ public final class ChangeBatchCodec {
                 new Batch(rows, rowCount),
                 new Batch(mapper.mapKeyColumns(sentKeys, keyCount), keyCount),
                 omitted);
+    }
+
+    private static Map<Integer, DataType> readRoundedTypes(BatchInput input, List<SentColumn> columns) {
+        Map<Integer, DataType> types = new HashMap<>();
+        for (int remaining = input.readBounded("roundedColumnCount", columns.size()); remaining > 0; remaining--) {
+            SentColumn column = columns.get(input.readBounded("roundedColumnIndex", columns.size() - 1));
+            types.put(column.id(), column.type());
+        }
+        return types;
     }
 
     private static byte[] readOperations(BatchInput input, int changeCount) {

@@ -6,6 +6,7 @@ import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 
 /**
@@ -27,6 +28,9 @@ public final class ChangeRow {
 
     final byte[][] arrays;
     final int[] starts;
+
+    /** The indexes of the columns whose value {@link #setText} has rounded. */
+    final BitSet roundedColumns = new BitSet(0);
 
     public ChangeRow(TableSchema schema) {
         this.schema = schema;
@@ -50,6 +54,7 @@ public final class ChangeRow {
     /** Marks every column as omitted. */
     public void clear() {
         Arrays.fill(states, OMITTED);
+        roundedColumns.clear();
     }
 
     public boolean isOmitted(int columnIndex) {
@@ -91,6 +96,7 @@ public final class ChangeRow {
         } else {
             setBytes(columnIndex, TextFormat.parseBytes(getType(columnIndex), text, ZoneOffset.UTC));
         }
+        roundedColumns.set(columnIndex, RoundingDetector.isRounded(getType(columnIndex), text));
     }
 
     /** Takes a column's value, or its null or omitted state, from {@code other}. */

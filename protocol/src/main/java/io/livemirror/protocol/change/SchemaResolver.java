@@ -13,4 +13,7 @@ public interface SchemaResolver {
      */
     @Nullable
     TableSchema findSchema(int tableId, int minimumVersion);
+
+    /** Receives each table's definition as the sender had it, during validation. */
+    default void noteWrittenTable(WrittenTable table) {}
 }

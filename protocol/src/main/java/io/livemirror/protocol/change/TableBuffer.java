@@ -5,6 +5,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /** Collects and encodes the changes of one batch to one table. A change that is refused leaves it unchanged. */
@@ -19,6 +20,7 @@ final class TableBuffer {
     private final ChangeRowBuffer keys;
     private final ChangeRow defaults;
     private final ChangeRow completedRow;
+    private final BitSet roundedColumns = new BitSet();
     private long[] operations = new long[16];
     private long[] transactionIndexes = new long[16];
     private int changeCount;
@@ -120,6 +122,11 @@ final class TableBuffer {
         output.writePacked(transactionIndexes, changeCount);
         rows.drainTo(output);
         keys.drainTo(output);
+        output.writeUnsigned(roundedColumns.cardinality());
+        for (int index = roundedColumns.nextSetBit(0); index >= 0; index = roundedColumns.nextSetBit(index + 1)) {
+            output.writeUnsigned(index);
+        }
+        roundedColumns.clear();
         changeCount = 0;
     }
 
@@ -128,6 +135,7 @@ final class TableBuffer {
      * and the key columns of an update. Throws if a required column is null.
      */
     private ChangeRow completeRow(ChangeRow row, ChangeRow fallback, byte[] stateMasks) {
+        noteRoundedColumns(row);
         int excludedStates = 0;
         for (int columnIndex = 0; columnIndex < stateMasks.length; columnIndex++) {
             excludedStates |= row.states[columnIndex] & stateMasks[columnIndex];
@@ -145,7 +153,14 @@ final class TableBuffer {
         return completedRow;
     }
 
+    private void noteRoundedColumns(ChangeRow row) {
+        if (!row.roundedColumns.isEmpty()) {
+            roundedColumns.or(row.roundedColumns);
+        }
+    }
+
     private void checkKey(ChangeRow key) {
+        noteRoundedColumns(key);
         for (int columnIndex : keyColumnIndexes) {
             if (key.states[columnIndex] != ChangeRow.PRESENT) {
                 throw createMissingValue(key, columnIndex, "the column is part of the primary key");

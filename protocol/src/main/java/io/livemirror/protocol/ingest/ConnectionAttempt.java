@@ -6,8 +6,9 @@ package io.livemirror.protocol.ingest;
  *
  * @param senderId is random, and constant for the lifetime of a sender
  * @param attemptNumber increases with each attempt of the sender
+ * @param generation the number of senders that the source had had when it accepted this one, or 0 before that
  */
-public record ConnectionAttempt(long senderId, long attemptNumber) {
+public record ConnectionAttempt(long senderId, long attemptNumber, long generation) {
     /** Returns whether the same sender made {@code other} after this attempt. */
     public boolean precedes(ConnectionAttempt other) {
         return senderId == other.senderId && attemptNumber < other.attemptNumber;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.ingest.IngestMessage.Changes;
 import io.livemirror.protocol.ingest.IngestMessage.Description;
@@ -31,7 +32,8 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             Progress.class,
             KeepAlive.class,
             Redirect.class,
-            Failure.class);
+            Failure.class,
+            IngestMessage.Accepted.class);
 
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final int MAX_REQUEST_BYTES = 16 << 10;
@@ -54,7 +56,7 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
     }
 
     public void allowBatches() {
-        maxPayloadBytes = ChangeBatchCodec.MAX_BATCH_BYTES;
+        maxPayloadBytes = BatchPart.MAX_WHOLE_BYTES;
     }
 
     @Override

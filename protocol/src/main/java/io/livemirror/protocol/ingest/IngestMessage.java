@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A message on the ingest port. A connection starts with one {@link Request}, and carries at most one source. */
 public sealed interface IngestMessage {
-    int PROTOCOL_VERSION = 1;
+    int PROTOCOL_VERSION = 2;
 
     /**
      * Asks for a {@link Description}, or opens a stream of batches if {@code opensStream}.
      *
-     * @param attempt is null in a request for a description, and in all requests of version 0.1.0 clients
+     * @param attempt is null in a request for a description
      */
     record Request(
             int protocolVersion,
@@ -48,6 +48,9 @@ public sealed interface IngestMessage {
      * @param savedBatchCount how many of this connection's batches are saved or were skipped as redelivered
      */
     record Progress(long savedSequence, long watermarkMicros, long savedBatchCount) implements IngestMessage {}
+
+    /** Precedes the first {@link Progress}; see {@link ConnectionAttempt#generation}. */
+    record Accepted(long generation) implements IngestMessage {}
 
     /** Tells a client that the node is running while backpressure delays {@link Progress}. */
     record KeepAlive() implements IngestMessage {}

@@ -1,18 +1,13 @@
 package io.livemirror.server.cli;
 
 import io.livemirror.client.IngestClient;
-import io.livemirror.client.ProgressListener;
-import io.livemirror.client.SourceWriter;
-import io.livemirror.client.jsonl.ChangeLogReader;
-import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.client.jsonl.ChangeLogSender;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,45 +44,20 @@ final class IngestCommand implements Callable<Integer> {
             description = "The change log; standard input if it is omitted or -.")
     private @Nullable Path file;
 
-    private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
-
     @Override
     public Integer call() throws IOException {
         InputStream input =
                 file == null || file.toString().equals("-") ? System.in : new FileInputStream(file.toFile());
         try (IngestClient client =
-                        new IngestClient(credentials.createCredentials().createClientOptions(servers));
-                SourceWriter writer = client.openSource(sourceName, new ProgressPrinter())) {
-            // The input is read on another thread, so a rejection ends the command even while a pipe is silent.
-            Thread.ofPlatform().name("change-log-reader").daemon().start(() -> sendInput(input, client, writer));
-            return exitCode.join();
+                new IngestClient(credentials.createCredentials().createClientOptions(servers))) {
+            new ChangeLogSender(client, input).sendLog(sourceName, IngestCommand::printProgress);
         }
+        return 0;
     }
 
-    private void sendInput(InputStream input, IngestClient client, SourceWriter writer) {
-        try (input) {
-            try {
-                new ChangeLogReader(writer, client::describeCluster).copyRecords(input);
-            } finally {
-                writer.awaitSaved(Duration.ofNanos(Long.MAX_VALUE));
-            }
-            exitCode.complete(0);
-        } catch (IOException | RuntimeException | Error e) {
-            exitCode.completeExceptionally(e);
-        }
-    }
-
-    private final class ProgressPrinter implements ProgressListener {
-        @Override
-        public void onProgress(long savedSequence, long watermarkMicros) {
-            if (watermarkMicros != Long.MIN_VALUE) {
-                System.out.println("{\"saved_sequence\":" + savedSequence + ",\"watermark\":" + watermarkMicros + "}");
-            }
-        }
-
-        @Override
-        public void onEnded(LivemirrorException cause) {
-            exitCode.completeExceptionally(cause);
+    private static void printProgress(long savedSequence, long watermarkMicros) {
+        if (watermarkMicros != Long.MIN_VALUE) {
+            System.out.println("{\"saved_sequence\":" + savedSequence + ",\"watermark\":" + watermarkMicros + "}");
         }
     }
 }

@@ -117,6 +117,11 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     }
 
     @Override
+    public void onAccepted(long generation) {
+        var _ = socket.write(new IngestMessage.Accepted(generation));
+    }
+
+    @Override
     public void onOpened(long savedSequence, long watermarkMicros) {
         onSaved(savedSequence, watermarkMicros, 0);
     }

@@ -5,6 +5,11 @@ import java.util.SortedMap;
 
 /** The header of one entry in a source's log. Everything that replay depends on is such an entry. */
 public sealed interface SourceEntry {
+    /** Returns whether the entry discards the fragments and parts of an incomplete transaction. */
+    default boolean abandonsTransaction() {
+        return this instanceof Abandon || this instanceof Finish;
+    }
+
     /**
      * The transactions from {@code startIndex} to {@code endIndex} of the client's batch, which is the entry's body. They
      * are either all complete, or one fragment of an incomplete transaction. A heartbeat has no transaction and no body.
@@ -14,6 +19,12 @@ public sealed interface SourceEntry {
      */
     record Changes(int startIndex, int endIndex, boolean incomplete, long timestampFloor, SourceProgress progress)
             implements SourceEntry {}
+
+    /** The body is a part of a large batch. The {@link Changes} that follows the last part has no body of its own. */
+    record Part(boolean first) implements SourceEntry {}
+
+    /** Gives the log to a sender, and fences those of lower generations. */
+    record Open(long senderId, long generation) implements SourceEntry {}
 
     /** Discards the fragments of the incomplete transaction, if there is one. */
     record Abandon() implements SourceEntry {}

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes entry headers and snapshots. Each starts with a format version; the write-ahead log adds the checksums. */
 public final class SourceEntryCodec {
-    private static final byte VERSION = 1;
+    private static final byte VERSION = 2;
     private static final byte CHANGES = 1;
     private static final byte ABANDON = 2;
     private static final byte TABLES = 3;
@@ -26,6 +26,8 @@ public final class SourceEntryCodec {
     private static final byte ASSIGN_UPLOADER = 5;
     private static final byte ANNOUNCEMENT = 6;
     private static final byte CHECKPOINT = 7;
+    private static final byte PART = 8;
+    private static final byte OPEN = 9;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     private SourceEntryCodec() {}
@@ -56,6 +58,9 @@ public final class SourceEntryCodec {
                 Fields.putBytes(target.putLong(checkpoint.cutIndex()), name);
                 yield target;
             }
+            case SourceEntry.Part part -> allocate(PART, 1).put((byte) (part.first() ? 1 : 0));
+            case SourceEntry.Open open ->
+                allocate(OPEN, 2 * Long.BYTES).putLong(open.senderId()).putLong(open.generation());
             case SourceEntry.Abandon _ -> allocate(ABANDON, 0);
             case SourceEntry.Finish _ -> allocate(FINISH, 0);
             case SourceEntry.AssignUploader _ -> allocate(ASSIGN_UPLOADER, 0);
@@ -89,6 +94,8 @@ public final class SourceEntryCodec {
                         getVersions(source),
                         Stream.generate(source::getInt).limit(source.getInt()).toList());
             case CHECKPOINT -> new SourceEntry.Checkpoint(source.getLong(), getText(source));
+            case PART -> new SourceEntry.Part(Fields.getBoolean(source));
+            case OPEN -> new SourceEntry.Open(source.getLong(), source.getLong());
             case ABANDON -> new SourceEntry.Abandon();
             case FINISH -> new SourceEntry.Finish();
             case ASSIGN_UPLOADER -> new SourceEntry.AssignUploader();
@@ -102,11 +109,12 @@ public final class SourceEntryCodec {
         byte[] name = Objects.requireNonNullElse(snapshot.checkpointName(), "").getBytes(StandardCharsets.UTF_8);
         int intCount = 2 + 2 * state.tableVersions().size();
         ByteBuffer target = ByteBuffer.allocate(
-                3 + SourceProgress.ENCODED_BYTES + Long.BYTES + intCount * Integer.BYTES + name.length);
+                3 + SourceProgress.ENCODED_BYTES + 3 * Long.BYTES + intCount * Integer.BYTES + name.length);
         state.progress().encode(target.put(VERSION));
         Fields.putBoolean(target, state.insideTransaction());
         Fields.putBoolean(target, state.finished());
         putVersions(target.putLong(state.catalogVersion()), state.tableVersions());
+        target.putLong(state.sender().senderId()).putLong(state.sender().generation());
         Fields.putBytes(target, name);
         return target.array();
     }
@@ -121,7 +129,8 @@ public final class SourceEntryCodec {
                 Fields.getBoolean(source),
                 Fields.getBoolean(source),
                 source.getLong(),
-                getVersions(source));
+                getVersions(source),
+                data[0] == 1 ? SourceState.INITIAL.sender() : new SourceEntry.Open(source.getLong(), source.getLong()));
         String name = getText(source);
         return new SourceSnapshot(state, name.isEmpty() ? null : name);
     }
@@ -150,7 +159,7 @@ public final class SourceEntryCodec {
     private static ByteBuffer openVersioned(byte[] encoded) {
         ByteBuffer source = ByteBuffer.wrap(encoded);
         byte version = source.get();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw LivemirrorException.createUnsupported("a log entry with formatVersion=" + version);
         }
         return source;

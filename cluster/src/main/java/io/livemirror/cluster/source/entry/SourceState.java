@@ -15,18 +15,25 @@ public record SourceState(
         boolean insideTransaction,
         boolean finished,
         long catalogVersion,
-        SortedMap<Integer, Integer> tableVersions) {
-    public static final SourceState INITIAL =
-            new SourceState(SourceProgress.INITIAL, false, false, 0, Collections.emptySortedMap());
+        SortedMap<Integer, Integer> tableVersions,
+        SourceEntry.Open sender) {
+    public static final SourceState INITIAL = new SourceState(
+            SourceProgress.INITIAL, false, false, 0, Collections.emptySortedMap(), new SourceEntry.Open(0, 0));
 
     public SourceState apply(SourceEntry entry) {
         return switch (entry) {
             case SourceEntry.Changes changes ->
-                new SourceState(changes.progress(), changes.incomplete(), finished, catalogVersion, tableVersions);
-            case SourceEntry.Abandon _ -> new SourceState(progress, false, finished, catalogVersion, tableVersions);
-            case SourceEntry.Finish _ -> new SourceState(progress, false, true, catalogVersion, tableVersions);
+                new SourceState(
+                        changes.progress(), changes.incomplete(), finished, catalogVersion, tableVersions, sender);
+            case SourceEntry.Part _ -> new SourceState(progress, true, finished, catalogVersion, tableVersions, sender);
+            case SourceEntry.Open open ->
+                new SourceState(progress, insideTransaction, finished, catalogVersion, tableVersions, open);
+            case SourceEntry.Abandon _ ->
+                new SourceState(progress, false, finished, catalogVersion, tableVersions, sender);
+            case SourceEntry.Finish _ -> new SourceState(progress, false, true, catalogVersion, tableVersions, sender);
             case SourceEntry.Tables tables ->
-                new SourceState(progress, insideTransaction, finished, tables.catalogVersion(), tables.tableVersions());
+                new SourceState(
+                        progress, insideTransaction, finished, tables.catalogVersion(), tables.tableVersions(), sender);
             case SourceEntry.AssignUploader _, SourceEntry.Announcement _, SourceEntry.Checkpoint _ -> this;
         };
     }

@@ -41,7 +41,7 @@ final class BatchSequencer {
         return loggedFragmentCount > 0;
     }
 
-    Result sequenceBatch(SourceState tail, SourceClock sourceClock, ValidBatch valid) {
+    Result sequenceBatch(SourceState tail, SourceClock sourceClock, IncomingBatch incoming, ValidBatch valid) {
         BatchHeader batch = valid.header();
         SourceProgress progress = tail.progress();
         long[] timestamps = batch.commitTimestamps();
@@ -61,7 +61,7 @@ final class BatchSequencer {
         } else if (batch.heartbeatTimestamp() > latestMicros) {
             error = createFutureError("heartbeat timestamp", batch.heartbeatTimestamp());
         }
-        if (error != null && !valid.position().equals(SenderPosition.NONE)) {
+        if (error != null && !incoming.position.equals(SenderPosition.NONE)) {
             // The position follows the whole batch, so it would be wrong for a part.
             return new Result(List.of(), error);
         }
@@ -97,8 +97,8 @@ final class BatchSequencer {
                     commitMicros,
                     watermarkMicros,
                     progress.changeCount() + changeCount,
-                    sourceClock.recordContact(receivedMicros, valid.receiptMicros()),
-                    valid.position());
+                    sourceClock.recordContact(receivedMicros, incoming.receiptMicros),
+                    incoming.position);
             entries.add(new SourceEntry.Changes(startIndex, completeEndIndex, false, floor, progress));
         }
         // A fragment gets its own entry, so that replay and checkpoints can stop before it.

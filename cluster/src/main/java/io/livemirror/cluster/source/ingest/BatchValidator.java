@@ -3,49 +3,46 @@ package io.livemirror.cluster.source.ingest;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.protocol.change.SchemaResolver;
 import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.protocol.change.WrittenTable;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Checks, off the log thread, that a batch can be replayed. Thread-safe. */
-public final class BatchValidator {
+/** Checks, off the log thread, that one batch can be replayed. */
+final class BatchValidator implements SchemaResolver {
     private final CatalogService catalogs;
+    private final List<WrittenTable> tables = new ArrayList<>();
 
-    public BatchValidator(CatalogService catalogs) {
+    BatchValidator(CatalogService catalogs) {
         this.catalogs = catalogs;
     }
 
-    ValidBatch validate(byte[] encoded, long receiptMicros, boolean keepsDecoded, SenderPosition position) {
-        if (encoded.length > ChangeBatchCodec.MAX_BATCH_BYTES) {
-            throw new LivemirrorException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the batch has %d bytes, and the limit is %d"
-                            .formatted(encoded.length, ChangeBatchCodec.MAX_BATCH_BYTES));
-        }
-        ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(ByteBuffer.wrap(encoded), this::findSchema);
+    ValidBatch validateBatch(byte[] encoded, boolean keepsDecoded) {
+        ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(ByteBuffer.wrap(encoded), this);
         int[] changeCounts = new int[batch.header().getTransactionCount()];
         for (TableChanges table : batch.tables()) {
             for (int transactionIndex : table.transactionIndexes()) {
                 changeCounts[transactionIndex]++;
             }
         }
-        return new ValidBatch(
-                batch.header(),
-                changeCounts,
-                encoded,
-                catalogs.getCatalog(),
-                receiptMicros,
-                keepsDecoded ? batch : null,
-                position);
+        return new ValidBatch(batch.header(), changeCounts, tables, catalogs.getCatalog(), keepsDecoded ? batch : null);
     }
 
-    private @Nullable TableSchema findSchema(int tableId, int minimumVersion) {
+    @Override
+    public void noteWrittenTable(WrittenTable table) {
+        tables.add(table);
+    }
+
+    @Override
+    public @Nullable TableSchema findSchema(int tableId, int minimumVersion) {
         Catalog catalog = catalogs.getCatalog();
         if (isUnknown(catalog, tableId, minimumVersion)) {
             catalog = catalogs.refresh();

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -32,13 +33,16 @@ public final class IngestCoordinator {
      * Makes {@code newStream} the current stream, unless it is a late request of the current stream's sender. The frames
      * that the previous stream has not logged are discarded.
      */
-    public void attach(SenderStream newStream) {
-        if (stream != null && newStream.precedes(stream)) {
+    public void attach(SenderStream newStream, SourceState committedState) {
+        if (newStream.isSupersededIn(committedState)) {
+            newStream.reject(createSupersededError());
+            return;
+        }
+        if (stream != null && (newStream.precedes(stream) || newStream.isOlderThan(stream))) {
             newStream.redirect(group.getLeaderId());
             return;
         }
-        rejectStream(new LivemirrorException(
-                SqlState.OBJECT_IN_USE, "a newer connection has taken over sending this source's change log"));
+        rejectStream(createSupersededError());
         stream = newStream;
         opened = false;
         newStream.setInputListener(group::markChanged);
@@ -55,6 +59,10 @@ public final class IngestCoordinator {
         redirectIfObsolete(tail);
         if (tail == null) {
             return;
+        }
+        if (stream != null && !opened && stream.isSupersededIn(tail.getState())) {
+            stream.reject(createSupersededError());
+            stream = null;
         }
         if (stream != null && group.canAppend()) {
             if (!opened) {
@@ -120,5 +128,10 @@ public final class IngestCoordinator {
         if (stream.isEnded()) {
             stream = null;
         }
+    }
+
+    private static LivemirrorException createSupersededError() {
+        return new LivemirrorException(
+                SqlState.OBJECT_IN_USE, "a newer connection has taken over sending this source's change log");
     }
 }

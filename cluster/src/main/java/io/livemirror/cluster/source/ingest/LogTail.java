@@ -95,6 +95,10 @@ public final class LogTail {
         }
     }
 
+    RaftGroup getGroup() {
+        return group;
+    }
+
     SourceClock getSourceClock() {
         return sourceClock;
     }

@@ -1,10 +1,12 @@
 package io.livemirror.cluster.source.ingest;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceProgress;
+import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -12,7 +14,6 @@ import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.ingest.ConnectionAttempt;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +29,18 @@ public final class SenderStream implements IngestStream {
 
     private final IngestListener listener;
     private final @Nullable ConnectionAttempt attempt;
-    private final BatchValidator validator;
-    private final Executor logExecutor;
-    private final SteadyClock clock;
+    private final IngestEnvironment environment;
     private final BatchSequencer sequencer;
     private final long openMicros;
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final Queue<ValidBatch> batches = new ArrayDeque<>();
+    private final Queue<IncomingBatch> batches = new ArrayDeque<>();
     private final Queue<Acknowledgement> acknowledgements = new ArrayDeque<>();
     private Runnable inputListener = () -> {};
     private @Nullable LivemirrorException inputError;
     private @Nullable LivemirrorException rejection;
+    private @Nullable BackgroundValidation validation;
+    private boolean hasLoggedParts;
+    private long generation;
     private long batchCount;
     private volatile boolean inputEnded;
     private boolean ended;
@@ -46,11 +48,10 @@ public final class SenderStream implements IngestStream {
     /** The progress to report once the entry at {@code index} is saved. */
     private record Acknowledgement(long index, SourceProgress progress, long batchCount, boolean opens) {}
 
-    public SenderStream(IngestListener listener, BatchValidator validator, Executor logExecutor, SteadyClock clock) {
+    public SenderStream(IngestListener listener, IngestEnvironment environment) {
         this.listener = listener;
-        this.validator = validator;
-        this.logExecutor = logExecutor;
-        this.clock = clock;
+        this.environment = environment;
+        SteadyClock clock = environment.clock();
         attempt = listener.getAttempt();
         sequencer = new BatchSequencer(clock);
         openMicros = clock.getMicros();
@@ -68,8 +69,9 @@ public final class SenderStream implements IngestStream {
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the sender has more than %d bytes that are not saved".formatted(MAX_QUEUED_BYTES));
             }
-            ValidBatch queued =
-                    validator.validate(encodedBatch, clock.getMicros(), byteCount <= MAX_DECODED_QUEUE_BYTES, position);
+            IncomingBatch queued = new IncomingBatch(
+                    encodedBatch, position, environment.clock().getMicros());
+            queued.validateIfSmall(environment.catalogs(), byteCount <= MAX_DECODED_QUEUE_BYTES);
             submit(() -> batches.add(queued));
         } catch (LivemirrorException e) {
             inputEnded = true;
@@ -115,9 +117,26 @@ public final class SenderStream implements IngestStream {
         return attempt != null && other.attempt != null && attempt.precedes(other.attempt);
     }
 
+    /** Returns whether the log has accepted another sender since it accepted this one. */
+    boolean isSupersededIn(SourceState state) {
+        return attempt != null
+                && attempt.generation() > 0
+                && attempt.generation() <= state.sender().generation()
+                && attempt.senderId() != state.sender().senderId();
+    }
+
+    /** Returns whether this sender resumes, while {@code other} belongs to a later one. */
+    boolean isOlderThan(SenderStream other) {
+        return attempt != null
+                && other.attempt != null
+                && attempt.senderId() != other.attempt.senderId()
+                && attempt.generation() > 0
+                && (other.attempt.generation() == 0 || other.attempt.generation() > attempt.generation());
+    }
+
     /** Returns whether the stream can still complete the transaction of which it has logged a part. */
     boolean canCompleteTransaction() {
-        return !ended && rejection == null && sequencer.isInsideTransaction();
+        return !ended && rejection == null && (hasLoggedParts || sequencer.isInsideTransaction());
     }
 
     /**
@@ -126,6 +145,12 @@ public final class SenderStream implements IngestStream {
      */
     void open(LogTail tail) {
         tail.append(new SourceEntry.Abandon(), LogEntry.NO_BYTES);
+        SourceEntry.Open sender = tail.getState().sender();
+        long senderId = attempt == null ? 0 : attempt.senderId();
+        generation = Math.max(
+                sender.generation() + (sender.senderId() == senderId ? 0 : 1),
+                attempt == null ? 0 : attempt.generation());
+        tail.append(new SourceEntry.Open(senderId, generation), LogEntry.NO_BYTES);
         acknowledgements.add(
                 new Acknowledgement(tail.getLastIndex(), tail.getState().progress(), 0, true));
     }
@@ -133,19 +158,15 @@ public final class SenderStream implements IngestStream {
     /** Logs queued batches while there is no backpressure. */
     void logBatches(LogTail tail) {
         while (rejection == null && !batches.isEmpty() && !tail.hasBackpressure()) {
-            ValidBatch queued = batches.remove();
-            byte[] encoded = queued.encoded();
-            queuedBytes.addAndGet(-encoded.length - BATCH_OVERHEAD_BYTES);
-            tail.defineTables(queued.catalog());
-            BatchSequencer.Result result = sequencer.sequenceBatch(tail.getState(), tail.getSourceClock(), queued);
-            for (SourceEntry.Changes entry : result.entries()) {
-                if (entry.startIndex() < entry.endIndex()) {
-                    tail.keepDecoded(tail.append(entry, encoded), queued.decoded());
-                } else {
-                    tail.append(entry, LogEntry.NO_BYTES);
-                }
+            IncomingBatch queued = batches.element();
+            hasLoggedParts = queued.part != null;
+            if (queued.part != null && !queued.part.isLast()) {
+                tail.append(new SourceEntry.Part(queued.part.offset() == 0), queued.encoded);
+            } else if (!tryLogBatch(tail, queued)) {
+                return;
             }
-            rejection = result.error();
+            batches.remove();
+            queuedBytes.addAndGet(-queued.encoded.length - BATCH_OVERHEAD_BYTES);
             if (rejection == null) {
                 batchCount++;
             }
@@ -164,6 +185,7 @@ public final class SenderStream implements IngestStream {
         while (!acknowledgements.isEmpty() && acknowledgements.element().index() <= savedIndex) {
             Acknowledgement next = acknowledgements.remove();
             if (next.opens()) {
+                listener.onAccepted(generation);
                 listener.onResumePosition(next.progress().position());
                 listener.onOpened(next.progress().sequence(), next.progress().watermarkMicros());
             } else {
@@ -180,7 +202,48 @@ public final class SenderStream implements IngestStream {
         return rejection;
     }
 
+    /** Returns false while the batch waits for its validation, or for a catalog as new as the log's. */
+    private boolean tryLogBatch(LogTail tail, IncomingBatch queued) {
+        if (validation == null && queued.valid == null && queued.error == null) {
+            validation = new BackgroundValidation(queued, tail.getGroup(), environment);
+        }
+        if (validation != null && !validation.advanceValidation()) {
+            return false;
+        }
+        Catalog catalog = environment.catalogs().getCatalog();
+        if (catalog.version() < tail.getState().catalogVersion()) {
+            return false;
+        }
+        validation = null;
+        hasLoggedParts = false;
+        rejection = queued.error;
+        ValidBatch valid = queued.valid;
+        // A sender with a position follows the catalog itself, and reloads a table whose changes were skipped.
+        if (valid != null
+                && queued.position.equals(SenderPosition.NONE)
+                && valid.header().getLastSequence() > tail.getState().progress().sequence()) {
+            rejection = DefinitionCheck.findError(valid.tables(), catalog);
+        }
+        if (valid == null || rejection != null) {
+            return true;
+        }
+        tail.defineTables(valid.catalog());
+        BatchSequencer.Result result = sequencer.sequenceBatch(tail.getState(), tail.getSourceClock(), queued, valid);
+        for (SourceEntry.Changes entry : result.entries()) {
+            if (entry.startIndex() < entry.endIndex() && queued.part == null) {
+                tail.keepDecoded(tail.append(entry, queued.encoded), valid.decoded());
+            } else {
+                tail.append(entry, LogEntry.NO_BYTES);
+            }
+        }
+        rejection = result.error();
+        return true;
+    }
+
     private void markEnded() {
+        if (validation != null) {
+            validation.cancel();
+        }
         ended = true;
         inputEnded = true;
         batches.clear();
@@ -188,7 +251,7 @@ public final class SenderStream implements IngestStream {
     }
 
     private void submit(Runnable input) {
-        logExecutor.execute(() -> {
+        environment.logExecutor().execute(() -> {
             if (!ended) {
                 input.run();
                 inputListener.run();

@@ -1,23 +1,21 @@
 package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.protocol.change.WrittenTable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A batch that can be replayed with the tables of {@code catalog}, which the log must define before it.
  *
  * @param changeCounts the number of changes of each transaction
- * @param receiptMicros when it arrived, on the steady clock
- * @param decoded the result of validation, if it is kept for the leader's own replay
+ * @param decoded the result of validation, if it is kept for this node's own replay
  */
 record ValidBatch(
         BatchHeader header,
         int[] changeCounts,
-        byte[] encoded,
+        List<WrittenTable> tables,
         Catalog catalog,
-        long receiptMicros,
-        @Nullable ChangeBatch decoded,
-        SenderPosition position) {}
+        @Nullable ChangeBatch decoded) {}

@@ -150,7 +150,7 @@ public final class CommittedLog {
                 checkpoints.add(new SourceEntry.Checkpoint(cutIndex, checkpoint.name()));
             }
             case SourceEntry.Changes changes when changes.startIndex() == changes.endIndex() -> {}
-            case SourceEntry.Abandon _, SourceEntry.AssignUploader _ -> {}
+            case SourceEntry.Abandon _, SourceEntry.Open _, SourceEntry.AssignUploader _ -> {}
             default -> changeIndex = index;
         }
     }

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.replay;
 
+import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.ingest.LogTail;
@@ -105,8 +106,9 @@ final class EntryPrefetcher {
         for (LogEntry entry : reader.read(requestedIndex + 1, log.getLastIndex(), WINDOW_BYTES)) {
             requestedIndex++;
             if (!entry.membership()
-                    && SourceEntryCodec.decode(entry.header()) instanceof SourceEntry.Changes changes
-                    && changes.startIndex() < changes.endIndex()) {
+                    && SourceEntryCodec.decode(entry.header()) instanceof SourceEntry.Changes
+                    && entry.body().length > 0
+                    && LargeBatchMemory.computeRequiredBytes(entry.body()) == 0) {
                 requests.add(
                         new Request(requestedIndex, entry, tail == null ? null : tail.takeDecoded(requestedIndex)));
             }

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.replay;
 
+import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.storage.StorageEngine;
 import java.time.Duration;
@@ -24,4 +25,5 @@ public record ReplayEnvironment(
         Executor catchUpExecutor,
         Executor restoreExecutor,
         Executor prefetchExecutor,
-        Duration checkpointInterval) {}
+        Duration checkpointInterval,
+        LargeBatchMemory largeBatchMemory) {}

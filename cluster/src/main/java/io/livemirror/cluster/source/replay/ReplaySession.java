@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.replay;
 
+import io.livemirror.cluster.source.entry.BatchAssembler;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -39,6 +40,7 @@ public final class ReplaySession {
     private final Replayer replayer;
     private final EntryReader reader;
     private final EntryPrefetcher prefetcher;
+    private final BatchAssembler assembler;
     private final CheckpointSchedule schedule;
     private final Queue<Upload> uploads = new ArrayDeque<>();
     private final @Nullable String restoredName;
@@ -70,6 +72,8 @@ public final class ReplaySession {
         log = group.getLog();
         clock = environment.clock();
         reader = group.createReader();
+        assembler = new BatchAssembler(
+                environment.largeBatchMemory(), () -> environment.logExecutor().execute(group::markChanged));
         prefetcher = new EntryPrefetcher(group, environment);
         schedule = new CheckpointSchedule(environment, committed, group);
         restoredName = committed.findCheckpointName();
@@ -160,6 +164,7 @@ public final class ReplaySession {
 
     /** Closes the store, and then runs {@code continuation} on a thread that may block. */
     public void close(Runnable continuation) {
+        assembler.release();
         replayer.close(continuation);
     }
 
@@ -187,24 +192,37 @@ public final class ReplaySession {
     }
 
     private void feedEntries(@Nullable LogTail tail, long lastIndex) {
-        while (fedIndex < lastIndex && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
+        assembler.releaseThrough(appliedIndex);
+        boolean hasMemory = !assembler.isWaiting();
+        while (hasMemory && fedIndex < lastIndex && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
             List<LogEntry> entries = reader.read(fedIndex + 1, lastIndex, group.getWindowBytes());
             if (entries.isEmpty()) {
                 return;
             }
             List<Replayer.Item> items = new ArrayList<>(entries.size());
-            for (LogEntry logEntry : entries) {
-                fedIndex++;
-                if (!logEntry.membership()) {
-                    SourceEntry entry = SourceEntryCodec.decode(logEntry.header());
-                    if (!isSkipped(entry)) {
-                        items.add(createItem(entry, logEntry, tail));
-                    }
-                    fedState = fedState.apply(entry);
-                }
+            long previousIndex = fedIndex;
+            for (int offset = 0; offset < entries.size() && hasMemory; offset++) {
+                hasMemory = tryAddItem(entries.get(offset), tail, items);
             }
-            replayer.submit(new Replayer.Work(items, fedIndex, fedState));
+            if (fedIndex > previousIndex) {
+                replayer.submit(new Replayer.Work(items, fedIndex, fedState));
+            }
         }
+    }
+
+    /** Moves past the next entry, unless it starts a large batch that must wait for memory. */
+    private boolean tryAddItem(LogEntry logEntry, @Nullable LogTail tail, List<Replayer.Item> items) {
+        SourceEntry entry = logEntry.membership() ? null : SourceEntryCodec.decode(logEntry.header());
+        fedIndex++;
+        if (entry != null && !isSkipped(entry)) {
+            if (!assembler.tryAdmit(entry, logEntry.body())) {
+                fedIndex--;
+                return false;
+            }
+            items.add(createItem(entry, logEntry.withBody(assembler.addEntry(fedIndex, entry, logEntry.body())), tail));
+        }
+        fedState = entry == null ? fedState : fedState.apply(entry);
+        return true;
     }
 
     private Replayer.Item createItem(SourceEntry entry, LogEntry logEntry, @Nullable LogTail tail) {
@@ -222,7 +240,8 @@ public final class ReplaySession {
 
     /** Returns whether the entry at {@code fedIndex} is an abandoned fragment, or a checkpoint that the store has. */
     private boolean isSkipped(SourceEntry entry) {
-        if (entry instanceof SourceEntry.Changes changes && changes.incomplete()) {
+        if (entry instanceof SourceEntry.Part
+                || (entry instanceof SourceEntry.Changes changes && changes.incomplete())) {
             if (!fedState.insideTransaction()) {
                 abandonedIndex = findAbandonIndex();
             }
@@ -236,7 +255,7 @@ public final class ReplaySession {
     private long findAbandonIndex() {
         for (long index = fedIndex + 1; ; index++) {
             SourceEntry entry = SourceEntryCodec.findEntry(log, index);
-            if (entry instanceof SourceEntry.Abandon || entry instanceof SourceEntry.Finish) {
+            if (entry != null && entry.abandonsTransaction()) {
                 return index;
             }
             if (entry instanceof SourceEntry.Changes changes && !changes.incomplete()) {

@@ -246,7 +246,7 @@ final class Replayer implements StoreListener {
                 openStore.onCheckpointCommitted(checkpoint.name());
                 endCheckpoint();
             }
-            case SourceEntry.Abandon _, SourceEntry.Finish _ -> {}
+            case SourceEntry.Abandon _, SourceEntry.Open _, SourceEntry.Part _, SourceEntry.Finish _ -> {}
         }
     }
 

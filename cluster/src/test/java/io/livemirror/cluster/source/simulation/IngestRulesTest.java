@@ -131,10 +131,10 @@ class IngestRulesTest {
 
     @Test
     void lateRequestDoesNotSupersedeALaterAttemptOfTheSameSender() {
-        ScriptedStream current = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2));
+        ScriptedStream current = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2, 0));
         current.addTransaction(1, 100).send();
 
-        ScriptedStream late = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 1));
+        ScriptedStream late = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 1, 0));
         current.addTransaction(2, 200).send();
 
         assertThat(late.opened).isFalse();
@@ -144,12 +144,25 @@ class IngestRulesTest {
 
     @Test
     void anotherSenderSupersedesAStreamThatHasSentNothing() {
-        ScriptedStream earlier = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2));
-        ScriptedStream later = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 1));
+        ScriptedStream earlier = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2, 0));
+        ScriptedStream later = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 1, 0));
         later.addTransaction(1, 100).send();
 
         assertThat(earlier.error.getSqlState()).isEqualTo(SqlState.OBJECT_IN_USE);
         assertThat(later.savedSequence).isEqualTo(1);
+    }
+
+    @Test
+    void supersededSenderStaysFencedAfterAFailover() {
+        new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 1, 0)).send();
+        new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 1, 0)).send();
+        cluster.findLeader(sourceId).kill();
+        cluster.waitUntil("another member leads", () -> cluster.findLeader(sourceId) != null);
+        ScriptedStream second = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 2, 2));
+        ScriptedStream first = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2, 1));
+        second.addTransaction(1, 100).send();
+        assertThat(first.opened).isFalse();
+        assertThat(second.savedSequence).isEqualTo(1);
     }
 
     @Test

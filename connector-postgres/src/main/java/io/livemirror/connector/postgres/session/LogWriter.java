@@ -8,6 +8,7 @@ import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.change.BatchHeader;
+import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -165,6 +166,10 @@ final class LogWriter implements IngestListener, AutoCloseable {
     }
 
     private void appendBatch(BatchHeader header, byte[] encodedBatch) {
+        BatchPart.splitBatch(header, encodedBatch).forEach(this::appendPart);
+    }
+
+    private void appendPart(byte[] encodedBatch) {
         waitForUnsavedBytes(MAX_UNSAVED_BYTES);
         UnsavedBatch batch = new UnsavedBatch(encodedBatch.length + BATCH_OVERHEAD_BYTES, position);
         synchronized (this) {

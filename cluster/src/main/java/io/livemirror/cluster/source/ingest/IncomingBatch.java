@@ -1,0 +1,62 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.protocol.change.BatchPart;
+import io.livemirror.protocol.change.ChangeBatchCodec;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A batch, or a part of one, between its arrival and the log. */
+final class IncomingBatch {
+    /** Validating this many decoded bytes takes about a millisecond. */
+    private static final int MAX_INLINE_BYTES = 256 << 10;
+
+    final byte[] encoded;
+    final @Nullable BatchPart part;
+    final SenderPosition position;
+
+    /** When it arrived, on the steady clock. */
+    final long receiptMicros;
+
+    volatile @Nullable ValidBatch valid;
+    volatile @Nullable LivemirrorException error;
+
+    IncomingBatch(byte[] encoded, SenderPosition position, long receiptMicros) {
+        this.encoded = encoded;
+        this.position = position;
+        this.receiptMicros = receiptMicros;
+        part = BatchPart.findPart(encoded);
+    }
+
+    /** Validates the batch on the calling thread, unless that would delay the other sources of the thread. */
+    void validateIfSmall(CatalogService catalogs, boolean keepsDecoded) {
+        try {
+            if (part == null && ChangeBatchCodec.readDecodedBytes(encoded) <= MAX_INLINE_BYTES) {
+                validateBytes(encoded, catalogs, keepsDecoded);
+            }
+        } catch (LivemirrorException e) {
+            error = e;
+        }
+    }
+
+    /** Sets {@code valid} or {@code error} from the whole batch. */
+    void validateBytes(byte[] wholeBatch, CatalogService catalogs, boolean keepsDecoded) {
+        try {
+            if (part != null
+                    && (ChangeBatchCodec.readDecodedBytes(wholeBatch) != part.decodedBytes()
+                            || ChangeBatchCodec.decodeHeader(ByteBuffer.wrap(wholeBatch))
+                                            .getTransactionCount()
+                                    != 1)) {
+                throw new LivemirrorException(
+                        SqlState.PROTOCOL_VIOLATION,
+                        "a batch in parts must have one transaction and its declared size");
+            }
+            valid = new BatchValidator(catalogs).validateBatch(wholeBatch, keepsDecoded);
+        } catch (LivemirrorException e) {
+            error = e;
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.livemirror.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.client.IngestClient;
+import io.livemirror.client.SourceWriter;
+import io.livemirror.distribution.fixture.ChangeLog;
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.distribution.fixture.Waits;
+import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.server.load.FileLoader;
+import io.livemirror.server.local.NodeStatus;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Senders that keep running while definitions change, other senders start, nodes fail and large rows arrive. */
+class LiveSenderTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private static TestCluster cluster;
+    private static IngestClient client;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = new TestCluster();
+        client = cluster.createIngestClient();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        client.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createDefinitions() throws Exception {
+        cluster.execute("CREATE TABLE item (id bigint PRIMARY KEY, amount numeric(7,2) NOT NULL); CREATE SOURCE shard");
+    }
+
+    @AfterEach
+    void dropDefinitions() throws Exception {
+        for (String sourceName : cluster.queryRows("SELECT name FROM system.sources")) {
+            cluster.execute("DROP SOURCE " + sourceName);
+        }
+        cluster.execute("DROP TABLE item");
+    }
+
+    @Test
+    void ingestStoresEachRowUnderTheDefinitionsOfItsTime() throws Exception {
+        String create = "CREATE TABLE item (id bigint PRIMARY KEY, amount %s)";
+        List<List<String>> steps = List.of(
+                List.of("SELECT 1", "1.25"),
+                List.of("ALTER TABLE item ALTER amount TYPE numeric(12,5)", "1.23456"),
+                List.of("ALTER TABLE item ALTER amount DROP NOT NULL", "null"),
+                List.of("DROP TABLE item; " + create.formatted("real"), "1.5"),
+                List.of("ALTER TABLE item ALTER amount TYPE double precision", "0.1234567890123"),
+                List.of("ALTER TABLE item DROP amount; ALTER TABLE item ADD amount numeric", "7"),
+                List.of("ALTER TABLE item RENAME amount TO old_amount; ALTER TABLE item ADD amount numeric", "8"),
+                List.of("ALTER TABLE item RENAME TO old_item; " + create.formatted("numeric"), "9"));
+        Process ingest = Commands.prepareLivemirror(
+                        "ingest", "--servers", cluster.getIngestAddresses().getFirst(), "--source", "shard")
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try (Writer input = ingest.outputWriter()) {
+            for (int id = 1; id <= steps.size(); id++) {
+                String amount = steps.get(id - 1).getLast();
+                cluster.execute(steps.get(id - 1).getFirst());
+                input.write(ChangeLog.formatTransaction(
+                                id,
+                                id,
+                                "{'op':'insert','table':'item','row':{'id':%d,'amount':%s}}".formatted(id, amount))
+                        + ChangeLog.formatHeartbeat(id));
+                input.flush();
+                String query = "SELECT amount FROM item WHERE id = " + id;
+                Waits.waitUntil(() -> assertThat(cluster.queryRows(query)).containsExactly(amount));
+            }
+            input.write("not JSON\n");
+        }
+        assertThat(ingest.errorReader().lines()).anyMatch(line -> line.contains("line 33: invalid JSON"));
+    }
+
+    @Test
+    void writerWithAnOldDefinitionIsRefusedOnlyIfItLosesSomething() throws Exception {
+        ChangeRow oldRow = new ChangeRow(client.getTable("item"));
+        try (SourceWriter first = client.openSource("shard")) {
+            cluster.execute("ALTER TABLE item ALTER amount TYPE numeric(12,5); ALTER TABLE item ADD note text");
+            saveRow(first, oldRow, "1.250");
+            assertThatThrownBy(() -> saveRow(first, oldRow, "1.23456")).hasMessageContaining("rounded to numeric(7,2)");
+
+            SourceWriter second = first.reopenSource();
+            ChangeRow row = new ChangeRow(client.getTable("item"));
+            saveRow(second, row, "1.23456");
+            Waits.waitUntil(() -> assertThat(cluster.queryRows("SELECT amount FROM item ORDER BY id"))
+                    .containsExactly("1.25000", "1.23456"));
+            cluster.execute("ALTER TABLE item DROP amount; ALTER TABLE item ADD amount numeric");
+            assertThatThrownBy(() -> saveRow(second, row, "3")).hasMessageContaining("belongs to another column");
+
+            SourceWriter third = second.reopenSource();
+            cluster.execute("DROP TABLE item; CREATE TABLE item (id bigint PRIMARY KEY, amount numeric(12,5))");
+            assertThatThrownBy(() -> saveRow(third, row, "3")).hasMessageContaining("has been dropped");
+            assertThat(third.getSavedSequence()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void loadFailsIfItsTableWasReplaced(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("item.csv"), "id,amount\n1,1.5\n");
+        try (SourceWriter writer = client.openSource("shard")) {
+            FileLoader loader = new FileLoader(writer, client.getTable("item"), null);
+            cluster.execute("DROP TABLE item; CREATE TABLE item (id bigint PRIMARY KEY, amount numeric)");
+            assertThatThrownBy(() -> loader.loadFiles(List.of(file))).hasMessageContaining("has been dropped");
+        }
+    }
+
+    @Test
+    void supersededWriterStaysFencedAfterAllNodesRestart() throws Exception {
+        ChangeRow row = new ChangeRow(client.getTable("item"));
+        try (SourceWriter first = client.openSource("shard")) {
+            saveRow(first, row, "1");
+            try (SourceWriter second = client.openSource("shard")) {
+                saveRow(second, row, "2");
+                cluster.getProcesses().kill();
+                cluster.startStoppedNodes();
+                assertThatThrownBy(first::reopenSource).hasMessageContaining("taken over");
+                saveRow(second, row, "3");
+            }
+        }
+    }
+
+    @Test
+    void manySourcesSendRowsNearTheLimitToTheSmallestNodes() throws Exception {
+        int sourceCount = 6;
+        byte[] value = new byte[28 << 20];
+        new SplittableRandom(1).nextBytes(value);
+        cluster.execute("DROP SOURCE shard; CREATE TABLE document (id bigint PRIMARY KEY, content bytea)");
+        List<Callable<Boolean>> senders = new ArrayList<>();
+        for (int index = 0; index < sourceCount; index++) {
+            String sourceName = "shard_" + index;
+            cluster.execute("CREATE SOURCE " + sourceName);
+            byte[] content = index % 2 == 0 ? value : new byte[value.length];
+            senders.add(() -> {
+                try (SourceWriter writer = client.openSource(sourceName)) {
+                    ChangeRow row = new ChangeRow(client.getTable("document"));
+                    row.setBytes(1, content);
+                    for (int id = 1; id <= 2; id++) {
+                        row.setLong(0, id);
+                        writer.beginTransaction(id, id);
+                        writer.insert(row);
+                        writer.commit();
+                    }
+                    writer.heartbeat(2);
+                    return writer.awaitSaved(TIMEOUT);
+                }
+            });
+        }
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            assertThat(executor.invokeAll(senders)).allMatch(Future::resultNow);
+        }
+        Waits.waitUntil(() -> assertThat(cluster.queryRows("SELECT count(*) FROM document"))
+                .containsExactly(String.valueOf(2 * sourceCount)));
+        assertThat(cluster.getProcesses().getStatus()).allMatch(NodeStatus::running);
+    }
+
+    private static void saveRow(SourceWriter writer, ChangeRow row, String amount) {
+        long sequence = writer.getSavedSequence() + 1;
+        row.setLong(0, sequence);
+        row.setText(1, amount);
+        writer.beginTransaction(sequence, sequence);
+        writer.insert(row);
+        writer.commit();
+        writer.heartbeat(sequence);
+        assertThat(writer.awaitSaved(TIMEOUT)).isTrue();
+    }
+}
