@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0")
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
     void releasedDirectoryKeepsItsRowsAndAcceptsChanges(String version) throws Exception {
         try (TestCluster cluster = new TestCluster(extractArchive(version), 1, "1g")) {
             waitUntil(

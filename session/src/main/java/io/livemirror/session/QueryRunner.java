@@ -116,7 +116,11 @@ final class QueryRunner {
         Catalog catalog = state.transaction.getQueryCatalog();
         CatalogLookup lookup =
                 new CatalogLookup(catalog, state.getSearchPath(), state.service.statistics::getStatistics);
-        PlannedQuery query = state.service.planner.planQuery(text, select, declaredTypes, lookup);
+        PlannedQuery query = state.service.planner.planQuery(
+                text,
+                select,
+                declaredTypes,
+                state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources());
         Privileges.requireSelect(state.getCurrentRole(), catalog, query.reads());
         return new Plan(query, catalog);
     }
@@ -174,8 +178,29 @@ final class QueryRunner {
         return tables;
     }
 
+    /** Without its reference source, a table would look empty. */
+    private void requireReferenceSources(Plan plan) {
+        List<String> selectedNames = state.settings.getValue(Settings.SNAPSHOT_SOURCES);
+        List<String> excludedNames = state.settings.getValue(Settings.EXCLUDED_SOURCES);
+        for (RelationRead read : plan.query.reads()) {
+            if (!(read.relation() instanceof Relation.MirroredTable table)) {
+                continue;
+            }
+            String sourceName = table.referenceSourceName();
+            if (sourceName != null
+                    && (excludedNames.contains(sourceName)
+                            || !(selectedNames.isEmpty() || selectedNames.contains(sourceName)))) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "table \"%s\" is read from its reference source \"%s\", which snapshot_sources or excluded_sources leaves out; include that source, or choose another with ALTER TABLE ... SET REFERENCE SOURCE"
+                                .formatted(table.schema().formatName(), sourceName));
+            }
+        }
+    }
+
     private QueryResult submitQuery(
             PreparedStatement statement, Plan plan, List<Literal> parameters, boolean isAnalyzed) {
+        requireReferenceSources(plan);
         Transaction transaction = state.transaction;
         Catalog catalog = transaction.getDefinitions() == null ? plan.catalog : transaction.getCommittedCatalog();
         StatementContext context = new StatementContext(state, plan.catalog, parameters);

@@ -52,6 +52,7 @@ public final class SystemTables {
             case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables();
             case "system.nodes" -> listNodes(catalog);
             case "system.grants" -> GrantRows.listGrants(catalog);
+            case "system.reference_tables" -> listReferenceTables(catalog);
             case "system.pins" -> listPins(catalog);
             case "system.queries" ->
                 streamSessions()
@@ -64,6 +65,16 @@ public final class SystemTables {
         };
         VirtualRelation relation = RELATIONS.getOrDefault(qualifiedName, PgCatalog.RELATIONS.get(qualifiedName));
         return Objects.requireNonNull(relation).createBatches(rows);
+    }
+
+    private static List<VirtualRow> listReferenceTables(Catalog catalog) {
+        return catalog.tables().values().stream()
+                .filter(table -> table.referenceSourceName() != null)
+                .map(table -> new VirtualRow()
+                        .setValue("schema_name", table.schema().schemaName())
+                        .setValue("table_name", table.schema().name())
+                        .setValue("source_name", table.referenceSourceName()))
+                .toList();
     }
 
     private List<VirtualRow> listNodes(Catalog catalog) {

@@ -38,7 +38,9 @@ public final class SourceComparer {
         this.source = source;
         this.mirror = mirror;
         mirror.execute("SET TimeZone = 'UTC'; SET max_staleness = off; SET excluded_sources = ''");
-        mirror.queryText("SELECT set_config('snapshot_sources', ?, false)", sourceName);
+        mirror.queryText(
+                "SELECT set_config('snapshot_sources', ?, false), set_config('reference_sources', 'off', false)",
+                sourceName);
     }
 
     public Result compareTable(PublishedTable table) throws SQLException {

@@ -43,6 +43,7 @@ final class DropStatements {
             }
             collectDependentViews(catalog, drop.cascade(), objectIds, notices);
             objectIds.forEach(editor::removeObject);
+            ReferenceSources.requireExistingSources(editor.getCatalog());
             for (RoleDefinition role : editor.getCatalog().roles().values()) {
                 List<Grant> grants = role.grants().stream()
                         .filter(grant -> !objectIds.contains(grant.objectId()))

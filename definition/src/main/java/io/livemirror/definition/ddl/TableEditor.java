@@ -30,6 +30,7 @@ public final class TableEditor {
     private String name;
     private List<Integer> keyColumnIds = List.of();
     private List<Integer> shardKeyColumnIds = List.of();
+    private @Nullable String referenceSourceName;
     private int nextColumnId = 1;
 
     private TableEditor(int tableId, String schemaName, String name, @Nullable TableSchema previousSchema) {
@@ -58,6 +59,7 @@ public final class TableEditor {
         editor.keyColumnIds = schema.keyColumnIds();
         editor.shardKeyColumnIds = table.shardKeyColumnIds();
         editor.formerColumnIds.putAll(table.formerColumnIds());
+        editor.referenceSourceName = table.referenceSourceName();
         editor.nextColumnId = table.nextColumnId();
         return editor;
     }
@@ -146,13 +148,17 @@ public final class TableEditor {
         shardKeyColumnIds = resolveKey(columnNames);
     }
 
+    void setReferenceSource(@Nullable String sourceName) {
+        referenceSourceName = sourceName;
+    }
+
     /** Returns the definition. Its version increases only if the schema differs from the previous one. */
     public TableDefinition build() {
         TableSchema schema = buildSchema(previousSchema == null ? 1 : previousSchema.version());
         if (previousSchema != null && !schema.equals(previousSchema)) {
             schema = buildSchema(previousSchema.version() + 1);
         }
-        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds);
+        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName);
     }
 
     private TableSchema buildSchema(int version) {

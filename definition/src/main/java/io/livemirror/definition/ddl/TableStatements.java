@@ -22,6 +22,7 @@ import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetReferenceSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
 import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.ExpressionNode;
@@ -102,6 +103,12 @@ final class TableStatements {
                 table.widenColumn(change.columnName(), ConstantBinder.resolveType(change.type()));
             case DropNotNull drop -> table.dropNotNull(drop.columnName());
             case SetShardKey set -> table.setShardKey(set.columnNames());
+            case SetReferenceSource set -> {
+                if (set.sourceName() != null) {
+                    ReferenceSources.requireActiveSource(editor.getCatalog(), set.sourceName());
+                }
+                table.setReferenceSource(set.sourceName());
+            }
             case RenameTable rename -> {
                 if (CatalogObjects.hasRelation(
                         editor.getCatalog(), table.build().schema().schemaName(), rename.newName())) {

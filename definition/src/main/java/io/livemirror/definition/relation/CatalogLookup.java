@@ -51,6 +51,19 @@ public final class CatalogLookup implements RelationLookup {
         this.statistics = statistics;
     }
 
+    /** Returns a lookup in which a reference table that a query names has the rows of all sources. */
+    public CatalogLookup ignoreReferenceSources() {
+        return new CatalogLookup(
+                catalog,
+                (schemaName, name) -> {
+                    Relation relation = findRelation(schemaName, name);
+                    return relation instanceof Relation.MirroredTable table
+                            ? new Relation.MirroredTable(table.schema(), table.shardKeyColumnIds(), null)
+                            : relation;
+                },
+                statistics);
+    }
+
     public static ViewBody bindViewBody(Catalog catalog, SearchPath searchPath, Statement.Select select) {
         List<Integer> relationIds = new ArrayList<>();
         NameResolver recorder = (schemaName, name) -> {

@@ -69,7 +69,7 @@ public record SearchPath(List<String> schemaNames) {
         }
         TableDefinition table = catalog.findTable(schemaName, name);
         if (table != null) {
-            return new Relation.MirroredTable(table.schema(), table.shardKeyColumnIds());
+            return new Relation.MirroredTable(table.schema(), table.shardKeyColumnIds(), table.referenceSourceName());
         }
         ViewDefinition view = catalog.findView(schemaName, name);
         return view == null ? null : new Relation.View(schemaName, name, view.columnNames(), view.queryText());

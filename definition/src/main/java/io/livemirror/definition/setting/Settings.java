@@ -42,6 +42,8 @@ public final class Settings {
             define("snapshot_sources", SettingType.NAME_LIST, "", "The sources to read; all if empty.");
     public static final Setting<List<String>> EXCLUDED_SOURCES =
             define("excluded_sources", SettingType.NAME_LIST, "", "The sources to leave out.");
+    public static final Setting<Boolean> REFERENCE_SOURCES = define(
+            "reference_sources", SettingType.BOOLEAN, "on", "Reads a reference table from its reference source only.");
     public static final Setting<Boolean> AGGREGATE_CACHE =
             define("aggregate_cache", SettingType.BOOLEAN, "on", "Reuses the partial aggregates of row groups.");
     public static final Setting<Long> QUERY_MEMORY_LIMIT = define(

@@ -54,6 +54,9 @@ public sealed interface DefinitionStatement extends Statement {
     /** {@code SET SHARD KEY (...)}, or {@code DROP SHARD KEY} if the list is empty. */
     record SetShardKey(List<String> columnNames) implements TableAction {}
 
+    /** {@code SET REFERENCE SOURCE name}, or {@code DROP REFERENCE SOURCE} if the name is null. */
+    record SetReferenceSource(@Nullable String sourceName) implements TableAction {}
+
     /** DROP. Only the names of tables and views can have a schema. */
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
             implements DefinitionStatement {}

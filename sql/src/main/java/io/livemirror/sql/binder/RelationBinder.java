@@ -4,7 +4,10 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.ast.FromItem;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.binder.FromBinder.BoundFrom;
@@ -85,7 +88,12 @@ final class RelationBinder {
                     .subList(0, schema.columns().size())
                     .forEach(column -> context.primaryKeys.put(column.index(), primaryKey));
         }
-        return new BoundQuery(LogicalNode.of(scan), columns);
+        String referenceSourceName = table.referenceSourceName();
+        List<Expression> conjuncts = referenceSourceName == null
+                ? List.of()
+                : List.of(new Expression.Comparison(
+                        ComparisonOperator.EQUAL, scan.getSourceColumn(), Literal.ofText(referenceSourceName)));
+        return new BoundQuery(LogicalNode.of(scan).addFilter(conjuncts), columns);
     }
 
     private BoundQuery bindVirtualTable(Relation.VirtualTable table) {

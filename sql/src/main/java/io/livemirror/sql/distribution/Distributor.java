@@ -79,7 +79,8 @@ public final class Distributor {
             return placeOnGateway(node);
         }
         return switch (node.getOperator()) {
-            case Scan scan -> new RowDistribution(node, true, SourceKey.findKeys(scan), null);
+            case Scan scan ->
+                new RowDistribution(node, true, List.of(new SourceKey(scan.getSourceColumn(), false)), null);
             case Filter filter ->
                 placeWithInput(node, placeNode(node.getInput())).restrictSources(filter.conjuncts());
             case Compute _, TableFunction _, GroupingSets _ -> placeWithInput(node, placeNode(node.getInput()));
@@ -140,7 +141,7 @@ public final class Distributor {
     }
 
     private static List<SourceKey> selectVisibleKeys(Stream<SourceKey> keys, LogicalNode plan) {
-        return keys.filter(key -> key.columns().stream().allMatch(plan.getOutputColumns()::contains))
+        return keys.filter(key -> plan.getOutputColumns().contains(key.column()))
                 .toList();
     }
 

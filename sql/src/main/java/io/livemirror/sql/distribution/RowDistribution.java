@@ -47,8 +47,7 @@ record RowDistribution(
 
     /** Returns whether {@code value} is the {@code _source} of every row, which an outer join's padding would not be. */
     boolean isSourceColumn(Expression value) {
-        return value instanceof ColumnReference column
-                && sourceKeys.contains(new SourceKey(List.of(column), false, false));
+        return value instanceof ColumnReference column && sourceKeys.contains(new SourceKey(column, false));
     }
 
     /** Narrows the sources to those that {@code conjuncts} name in a comparison with {@code _source}. */

@@ -58,13 +58,11 @@ record GroupKeyReducer(boolean hasSingleSource) {
         switch (node.getOperator()) {
             case Scan scan -> {
                 List<Integer> keyIds = scan.table().schema().keyColumnIds();
-                List<Integer> shardKeyIds = scan.table().shardKeyColumnIds();
-                // A primary key is unique only within a source. The columns that identify the source stay keys.
-                boolean determinesSource =
-                        hasSingleSource || (!shardKeyIds.isEmpty() && keyIds.containsAll(shardKeyIds));
+
+                // A primary key is unique only within a source.
+                boolean determinesSource = hasSingleSource || scan.table().referenceSourceName() != null;
                 ColumnSet source = ColumnSet.of(scan.getSourceColumn());
-                ColumnSet dependents =
-                        node.getOutputColumns().subtract(source).subtract(ColumnSet.of(scan.findColumns(shardKeyIds)));
+                ColumnSet dependents = node.getOutputColumns().subtract(source);
                 if (!keyIds.isEmpty()) {
                     dependencies.add(new Dependency(
                             ColumnSet.of(scan.findColumns(keyIds)).unite(determinesSource ? ColumnSet.EMPTY : source),

@@ -11,6 +11,7 @@ import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetReferenceSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
 import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.ExpressionNode;
@@ -142,6 +143,10 @@ final class TableDefinitionParser {
             return new SetShardKey(readColumnNames());
         } else if (tokens.accept("drop", "shard", "key")) {
             return new SetShardKey(List.of());
+        } else if (tokens.accept("set", "reference", "source")) {
+            return new SetReferenceSource(tokens.readIdentifier());
+        } else if (tokens.accept("drop", "reference", "source")) {
+            return new SetReferenceSource(null);
         } else if (tokens.accept("rename", "to")) {
             return new RenameTable(tokens.readIdentifier());
         } else if (acceptColumnAction("add")) {

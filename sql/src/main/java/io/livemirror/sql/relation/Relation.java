@@ -3,6 +3,7 @@ package io.livemirror.sql.relation;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A table or view that a FROM clause can name. */
 public sealed interface Relation {
@@ -12,9 +13,13 @@ public sealed interface Relation {
      * A mirrored table.
      *
      * @param shardKeyColumnIds empty unless the table declares a shard key; rows with equal shard keys, in any tables,
-     *     are in the same source
+     *     are usually in the same source, which may guide a plan but must not decide its answer
+     * @param referenceSourceName the only source whose rows are read, or null to read all
      */
-    record MirroredTable(TableSchema schema, List<Integer> shardKeyColumnIds) implements Relation {}
+    record MirroredTable(
+            TableSchema schema,
+            List<Integer> shardKeyColumnIds,
+            @Nullable String referenceSourceName) implements Relation {}
 
     /**
      * A view, which the planner expands.

@@ -57,7 +57,7 @@ final class TestCatalog implements RelationLookup {
         relations.put(
                 schema.name(),
                 new Relation.MirroredTable(
-                        schema, table.shardKey().stream().map(names::indexOf).toList()));
+                        schema, table.shardKey().stream().map(names::indexOf).toList(), null));
     }
 
     void addView(String name, String queryText, String... columnNames) {
