@@ -31,6 +31,10 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <fileMode>0644</fileMode>
+      <!-- Only the comparisons with peers need it, and they run in a source checkout. -->
+      <excludes>
+        <exclude>org.duckdb:*</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -4,6 +4,7 @@ import io.livemirror.server.local.LocalClusterOptions;
 import io.livemirror.workload.bench.Report;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.peer.DuckDbDriver;
 import io.livemirror.workload.tpch.TpchBenchmark;
 import io.livemirror.workload.tpch.TpchData;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class TpchCommand extends MeasurementCommand {
                 sourceCount > 0 && runCount > 0,
                 "--sources is " + sourceCount + " and --runs is " + runCount + ", expected positive values");
         TpchBenchmark benchmark = new TpchBenchmark(new TpchData(scaleFactor), runCount, System.out);
+        DuckDbDriver.requireDriver();
         return benchmark.compareMeasurements(measureCluster(benchmark), benchmark.measureDuckDb());
     }
 

@@ -35,6 +35,7 @@ public final class DuckDbPeer implements Peer {
     private final Map<Table, DuckDBAppender> appenders = new EnumMap<>(Table.class);
 
     public DuckDbPeer() throws IOException, SQLException {
+        DuckDbDriver.requireDriver();
         database = DriverManager.getConnection("jdbc:duckdb:" + directory.resolve("mirror.duckdb"))
                 .unwrap(DuckDBConnection.class);
         ResultReader.executeStatements(
