@@ -68,6 +68,14 @@ class ExportTest {
     }
 
     @Test
+    void csvKeepsTelephoneNumbersAndEscapesSignedFormulas() throws Exception {
+        Path file = directory.resolve("signed.csv");
+        export("--query", "SELECT '+49 (171) 555-01' AS a, '-3' AS b, '+SUM(A1)' AS c", file)
+                .requireSuccess();
+        assertThat(file).hasContent("a,b,c\n+49 (171) 555-01,-3,'+SUM(A1)\n");
+    }
+
+    @Test
     void csvSeparatesNullFromEmptyAndKeepsTextAsText() throws Exception {
         Path file = directory.resolve("typed.csv");
         export("--query", "SELECT id, n1, t, v FROM typed ORDER BY id", file).requireSuccess();

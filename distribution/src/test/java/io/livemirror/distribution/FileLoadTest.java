@@ -2,7 +2,6 @@ package io.livemirror.distribution;
 
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,9 +92,43 @@ class FileLoadTest {
         String manyRows =
                 IntStream.range(0, 30_000).mapToObj(id -> id + "\n").collect(Collectors.joining("", "id\n", "x\n"));
         assertThat(load(writeFile("value.csv", manyRows)).requireFailure())
-                .contains("line 30002", "saved_sequence is 2", "column \"id\"", "\"x\"");
-        waitUntil(
-                () -> assertThatThrownBy(() -> cluster.queryRows("TABLE item")).hasMessageContaining("is incomplete"));
+                .contains("line 30002", "column \"id\"", "\"x\"");
+        assertThat(load(writeFile("first.csv", "id\n5\n6\n"), writeFile("second.csv", "id\n7\n05\n"))
+                        .requireFailure())
+                .contains("second.csv", "line 3", "same primary key");
+        assertThat(load(writeFile("null.csv", "id,note\n2,\\N\n")).requireFailure())
+                .contains("line 2", "--null");
+        assertThat(load(writeFile("thousands.csv", "id,price\n2,\"1,250\"\n")).requireFailure())
+                .contains("decimals or thousands");
+        waitForRows("SELECT id FROM item", "1");
+    }
+
+    @Test
+    void compressedCsvWithASeparatorLineAndDecimalCommas() throws Exception {
+        Path file = directory.resolve("items.csv.gz");
+        try (GZIPOutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write("\uFEFFsep=;\r\nid;note;price\r\n1;2,5;-1,25\r\n".getBytes(StandardCharsets.UTF_8));
+        }
+        load(file).requireSuccess();
+        waitForRows("TABLE item", "1|2,5|-1.25");
+    }
+
+    @Test
+    void nullOptionNamesTheTextOfNull() throws Exception {
+        Commands.runLivemirror(
+                        "source",
+                        "load",
+                        "--servers",
+                        cluster.getIngestAddresses().getFirst(),
+                        "--source",
+                        "shard",
+                        "--table",
+                        "item",
+                        "--null",
+                        "\\N",
+                        writeFile("null.csv", "id,note\n1,\\N\n2,\"\\N\"\n3,\n").toString())
+                .requireSuccess();
+        waitForRows("SELECT id, note FROM item ORDER BY id", "1|null", "2|\\N", "3|");
     }
 
     @Test

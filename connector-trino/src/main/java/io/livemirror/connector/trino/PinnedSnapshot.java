@@ -32,7 +32,7 @@ final class PinnedSnapshot implements AutoCloseable {
     private final String selectedSources;
     private final String excludedSources;
     private final String timestamp;
-private final List<List<String>> referenceTableNames;
+    private final List<List<String>> referenceTableNames;
 
     private record Source(String name, List<String> replicaAddresses) {}
 
@@ -56,7 +56,9 @@ private final List<List<String>> referenceTableNames;
         connection.applySettings(Map.of("snapshot_sources", selectedSources));
         connection.executeStatement("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
         timestamp = connection.queryText("SELECT snapshot_timestamp()::text");
-referenceTableNames = connection.queryRows("SELECT schema_name, table_name FROM system.reference_tables", row -> List.of(row.getString(1), row.getString(2)));
+        referenceTableNames = connection.queryRows(
+                "SELECT schema_name, table_name FROM system.reference_tables",
+                row -> List.of(row.getString(1), row.getString(2)));
     }
 
     static PinnedSnapshot open(SqlClient client, ConnectorSession session) {
@@ -72,7 +74,9 @@ referenceTableNames = connection.queryRows("SELECT schema_name, table_name FROM 
     /** Returns one split per source of a table. A view or a reference table chooses its sources, so it is one split. */
     ConnectorSplitSource createSplits(TableScan scan) {
         Domain names = scan.findDomain(RelationColumn.SOURCE);
-        List<SourceSplit> splits = scan.relation().isView() || referenceTableNames.contains(List.of(scan.relation().schemaName(), scan.relation().name()))
+        List<SourceSplit> splits = scan.relation().isView()
+                        || referenceTableNames.contains(List.of(
+                                scan.relation().schemaName(), scan.relation().name()))
                 ? List.of(createSplit(selectedSources, List.of()))
                 : sources.stream()
                         .filter(source -> names.includesNullableValue(Slices.utf8Slice(source.name)))

@@ -4,6 +4,8 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -97,6 +99,24 @@ public final class ChangeRow {
             setBytes(columnIndex, TextFormat.parseBytes(getType(columnIndex), text, ZoneOffset.UTC));
         }
         roundedColumns.set(columnIndex, RoundingDetector.isRounded(getType(columnIndex), text));
+    }
+
+    /** Returns bytes that are equal for two rows if their primary key columns were set to the same values. */
+    public byte[] encodeKey() {
+        ByteArrayOutputStream key = new ByteArrayOutputStream();
+        for (int columnId : schema.keyColumnIds()) {
+            int columnIndex = schema.findColumnIndex(columnId);
+            key.write(states[columnIndex]);
+            if (states[columnIndex] == PRESENT) {
+                key.writeBytes(ByteBuffer.allocate(Long.BYTES)
+                        .putLong(values[columnIndex])
+                        .array());
+                if (!isLongColumn[columnIndex]) {
+                    key.write(arrays[columnIndex], starts[columnIndex], (int) values[columnIndex]);
+                }
+            }
+        }
+        return key.toByteArray();
     }
 
     /** Takes a column's value, or its null or omitted state, from {@code other}. */

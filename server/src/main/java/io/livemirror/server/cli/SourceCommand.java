@@ -8,6 +8,7 @@ import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.server.load.CsvOptions;
 import io.livemirror.server.load.FileLoader;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -109,13 +110,21 @@ final class SourceCommand {
                                     "The field separator of CSV files. The default is the comma, semicolon, tab or | of the header.")
                     @Nullable
                     Character delimiter,
+            @Option(
+                            names = "--null",
+                            paramLabel = "TEXT",
+                            description =
+                                    "The unquoted text that means NULL in CSV files. The default is an empty field.")
+                    @Nullable
+                    String nullText,
             @Mixin CredentialOptions credentials,
             @Parameters(arity = "1..*", paramLabel = "FILE", description = "A .parquet file, or CSV with a header.")
                     List<Path> files) {
         try (IngestClient client =
                         new IngestClient(credentials.createCredentials().createClientOptions(servers));
                 SourceWriter writer = client.openSource(sourceName)) {
-            long rowCount = new FileLoader(writer, client.getTable(tableName), delimiter).loadFiles(files);
+            long rowCount = new FileLoader(writer, client.getTable(tableName), new CsvOptions(delimiter, nullText))
+                    .loadFiles(files);
             System.out.println(
                     "{\"row_count\":%d,\"saved_sequence\":%d}".formatted(rowCount, writer.getSavedSequence()));
         }

@@ -46,6 +46,8 @@ final class ConfigTable {
     void requireKey(String key) {
         if (!table.has(key)) {
             addError(key, "the key is required");
+        } else if (table.get(key).isTextual() && table.get(key).asText().isBlank()) {
+            addError(key, "the value is empty");
         }
     }
 

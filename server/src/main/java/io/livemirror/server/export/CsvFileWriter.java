@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 
 /** Writes CSV with a header, in which NULL is an empty field and an empty string is {@code ""}, as COPY does. */
 final class CsvFileWriter implements BatchFileWriter {
+    private static final Pattern SIGNED_DIGITS = Pattern.compile("[-+][-0-9 .,/()]*");
     private static final String FORMULA_PREFIXES = "=+-@\t\r";
 
     private final OutputStream output;
@@ -80,7 +82,7 @@ final class CsvFileWriter implements BatchFileWriter {
         if (isQuoted) {
             text.putByte('"');
         }
-        if (escapesFormulas && isString && value.length > 0 && FORMULA_PREFIXES.indexOf(value[0]) >= 0) {
+        if (escapesFormulas && isString && isFormula(value)) {
             escapedCount.increment();
             text.putByte('\'');
         }
@@ -95,6 +97,13 @@ final class CsvFileWriter implements BatchFileWriter {
             text.putByte(character);
         }
         text.putByte('"');
+    }
+
+    /** A signed number or a telephone number names no function or cell, so it stays as it is. */
+    private static boolean isFormula(byte[] value) {
+        return value.length > 0
+                && FORMULA_PREFIXES.indexOf(value[0]) >= 0
+                && !SIGNED_DIGITS.matcher(new String(value, UTF_8)).matches();
     }
 
     private static boolean needsQuotes(byte[] value) {

@@ -1,17 +1,28 @@
 package io.livemirror.server.load;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -23,20 +34,33 @@ import org.jspecify.annotations.Nullable;
 final class CsvFileReader implements RowFileReader {
     private static final String DELIMITERS = ",;\t|";
 
+    private static final Pattern DELIMITER_LINE = Pattern.compile("\"?sep=(.)\"?", Pattern.CASE_INSENSITIVE);
+    private static final Pattern DECIMAL_COMMA = Pattern.compile("\\s*[-+]?\\d*,\\d+([eE][-+]?\\d+)?\\s*");
+    private static final Pattern THOUSANDS_COMMA = Pattern.compile("\\s*[-+]?[1-9]\\d{0,2},\\d{3}\\s*");
+    private static final Set<TypeKind> FRACTIONAL_KINDS = Set.of(TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
+
+    private final char delimiter;
+    private final boolean hasNullText;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private int columnCount = Integer.MAX_VALUE;
 
-    /** If {@code chosenDelimiter} is null, the header shows it. A space after each one there marks such spaces as padding. */
-    CsvFileReader(Path file, @Nullable Character chosenDelimiter) throws IOException {
-        String header = readFirstLine(file).replaceAll("\"[^\"]*\"", "name");
-        char delimiter = chosenDelimiter != null
-                ? chosenDelimiter
-                : (char) DELIMITERS
-                        .chars()
-                        .filter(candidate -> header.indexOf(candidate) >= 0)
-                        .findFirst()
-                        .orElse(',');
+    /** Without a chosen delimiter, a {@code sep=} line or the header shows it. A space after each one in the header marks such spaces as padding. */
+    CsvFileReader(Path file, CsvOptions options) throws IOException {
+        List<String> firstLines = readFirstLines(file);
+        Matcher delimiterLine = DELIMITER_LINE.matcher(firstLines.getFirst());
+        boolean hasDelimiterLine = delimiterLine.matches();
+        String header = firstLines.get(hasDelimiterLine ? 1 : 0).replaceAll("\"[^\"]*\"", "name");
+        hasNullText = options.nullText() != null;
+        delimiter = options.delimiter() != null
+                ? options.delimiter()
+                : hasDelimiterLine
+                        ? delimiterLine.group(1).charAt(0)
+                        : (char) DELIMITERS
+                                .chars()
+                                .filter(candidate -> header.indexOf(candidate) >= 0)
+                                .findFirst()
+                                .orElse(',');
         List<String> names = List.of(header.split(Pattern.quote(String.valueOf(delimiter)), 0));
         boolean isPadded =
                 names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" ") && !name.isBlank());
@@ -44,12 +68,35 @@ final class CsvFileReader implements RowFileReader {
                 .builder()
                 .setDelimiter(delimiter)
                 .setIgnoreSurroundingSpaces(isPadded)
-                .setNullString("")
+                .setNullString(Objects.requireNonNullElse(options.nullText(), ""))
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .get();
-        parser = format.parse(new InputStreamReader(
-                BOMInputStream.builder().setPath(file).get(), StandardCharsets.UTF_8.newDecoder()));
+        parser = format.parse(openText(file));
         records = parser.iterator();
+        if (hasDelimiterLine) {
+            readRow();
+        }
+    }
+
+    @Override
+    public String normalizeValue(DataType type, String text) {
+        if (!hasNullText && text.equals("\\N")) {
+            throw new LivemirrorException(
+                    SqlState.BAD_COPY_FILE_FORMAT,
+                    "\\N is ambiguous; use --null '\\N' if it means NULL, or --null '' if it is text");
+        }
+        if (!FRACTIONAL_KINDS.contains(type.kind())
+                || text.indexOf(',') < 0
+                || !DECIMAL_COMMA.matcher(text).matches()) {
+            return text;
+        }
+        // Spreadsheets separate fields with semicolons where the comma is the decimal separator.
+        if (delimiter != ';' && THOUSANDS_COMMA.matcher(text).matches()) {
+            throw new LivemirrorException(
+                    SqlState.BAD_COPY_FILE_FORMAT,
+                    "the comma in \"" + text + "\" could separate decimals or thousands; write a decimal point");
+        }
+        return text.replace(',', '.');
     }
 
     @Override
@@ -78,7 +125,7 @@ final class CsvFileReader implements RowFileReader {
             }
             return null;
         } catch (UncheckedIOException exception) {
-            throw new IOException("it is not valid UTF-8 CSV: " + exception.getMessage(), exception);
+            throw createReadError(exception);
         }
     }
 
@@ -92,11 +139,33 @@ final class CsvFileReader implements RowFileReader {
         parser.close();
     }
 
-    /** Decodes bytes as they are, since only ASCII matters here and the parser reports an invalid encoding. */
-    private static String readFirstLine(Path file) throws IOException {
-        try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
-            return lines.filter(line -> !line.isBlank()).findFirst().orElse("");
+    private static BufferedReader openText(Path file) throws IOException {
+        InputStream bytes = Files.newInputStream(file);
+        if (file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
+            bytes = new GZIPInputStream(bytes, 1 << 16);
         }
+        return new BufferedReader(new InputStreamReader(
+                BOMInputStream.builder().setInputStream(bytes).get(), StandardCharsets.UTF_8.newDecoder()));
+    }
+
+    /** Returns the first two lines that are not blank, with empty strings for missing ones. */
+    private static List<String> readFirstLines(Path file) throws IOException {
+        try (BufferedReader text = openText(file)) {
+            return Stream.concat(text.lines().filter(line -> !line.isBlank()), Stream.of("", ""))
+                    .limit(2)
+                    .toList();
+        } catch (UncheckedIOException exception) {
+            throw createReadError(exception);
+        }
+    }
+
+    private static IOException createReadError(UncheckedIOException exception) {
+        IOException cause = Objects.requireNonNull(exception.getCause());
+        return new IOException(
+                cause instanceof CharacterCodingException
+                        ? "it is not UTF-8 text; save it as UTF-8 CSV, which may be compressed with gzip and named .gz"
+                        : "it is not valid CSV: " + cause.getMessage(),
+                cause);
     }
 
     /** Ignores the blank fields that spreadsheets append for unused rows and columns. */

@@ -6,14 +6,19 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.protocol.change.ChangeRow;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,26 +30,31 @@ public final class FileLoader {
 
     private final SourceWriter writer;
     private final TableSchema table;
-    private final @Nullable Character delimiter;
+    private final CsvOptions csvOptions;
     private final long timestampMicros;
     private long sequence;
     private long rowCount;
 
-    public FileLoader(SourceWriter writer, TableSchema table, @Nullable Character delimiter) {
+    @FunctionalInterface
+    private interface RowConsumer {
+        void acceptRow(ChangeRow row) throws IOException;
+    }
+
+    public FileLoader(SourceWriter writer, TableSchema table, CsvOptions csvOptions) {
         this.writer = writer;
         this.table = table;
-        this.delimiter = delimiter;
+        this.csvOptions = csvOptions;
         sequence = writer.getSavedSequence();
         timestampMicros = Math.max(writer.getWatermark(), 0) + 1;
     }
 
-    /** Returns the number of rows once they are saved. Every header is checked before the table is touched. */
+    /** Returns the number of rows once they are saved. Every row is checked before the table is touched. */
     public long loadFiles(List<Path> files) {
-        files.forEach(file -> readFile(file, false));
+        validateFiles(files);
         writer.beginTransaction(++sequence, timestampMicros);
         writer.beginLoad(table);
         try {
-            files.forEach(file -> readFile(file, true));
+            files.forEach(file -> readFile(file, this::insertRow));
         } catch (LivemirrorException exception) {
             writer.rollback();
             if (rowCount < TRANSACTION_ROW_COUNT) {
@@ -63,17 +73,47 @@ public final class FileLoader {
         return rowCount;
     }
 
+    private void validateFiles(List<Path> files) {
+        LongHashSet repeatedHashes;
+        try (RepeatedHashFinder finder = new RepeatedHashFinder()) {
+            files.forEach(file -> readFile(file, row -> {
+                byte[] key = row.encodeKey();
+                finder.addHash(KeyHashes.hashBytes(key, 0, key.length));
+            }));
+            repeatedHashes = finder.findRepeatedHashes();
+        } catch (IOException exception) {
+            throw new LivemirrorException(
+                    SqlState.IO_ERROR, "cannot use the temporary directory: " + exception.getMessage(), exception);
+        }
+        if (repeatedHashes.isEmpty()) {
+            return;
+        }
+        Set<ByteBuffer> seenKeys = new HashSet<>();
+        files.forEach(file -> readFile(file, row -> {
+            byte[] key = row.encodeKey();
+            if (repeatedHashes.contains(KeyHashes.hashBytes(key, 0, key.length))
+                    && !seenKeys.add(ByteBuffer.wrap(key))) {
+                throw new LivemirrorException(SqlState.BAD_COPY_FILE_FORMAT, "an earlier row has the same primary key");
+            }
+        }));
+    }
+
+    private void insertRow(ChangeRow row) {
+        writer.insert(row);
+        if (++rowCount % TRANSACTION_ROW_COUNT == 0) {
+            writer.commit();
+            writer.beginTransaction(++sequence, timestampMicros);
+        }
+    }
+
     private void saveTransactions() {
         writer.heartbeat(timestampMicros);
         writer.awaitSaved(Duration.ofNanos(Long.MAX_VALUE));
     }
 
-    private void readFile(Path file, boolean insertsRows) {
+    private void readFile(Path file, RowConsumer consumer) {
         try (RowFileReader reader = openFile(file)) {
-            int[] columnIndexes = resolveColumns(reader.readColumnNames());
-            if (insertsRows) {
-                insertRows(reader, columnIndexes);
-            }
+            readRows(reader, resolveColumns(reader.readColumnNames()), consumer);
         } catch (IOException exception) {
             throw new LivemirrorException(SqlState.IO_ERROR, file + ": " + exception.getMessage(), exception);
         } catch (LivemirrorException exception) {
@@ -87,7 +127,7 @@ public final class FileLoader {
         }
         return file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet")
                 ? new ParquetFileRows(file)
-                : new CsvFileReader(file, delimiter);
+                : new CsvFileReader(file, csvOptions);
     }
 
     private int[] resolveColumns(List<String> names) {
@@ -115,10 +155,20 @@ public final class FileLoader {
             }
             columnIndexes[index] = columnIndex;
         }
+        for (int index = 0; index < table.columns().size(); index++) {
+            ColumnSchema column = table.columns().get(index);
+            if (!column.nullable()
+                    && column.defaultText() == null
+                    && !IntStream.of(columnIndexes).boxed().toList().contains(index)) {
+                throw new LivemirrorException(
+                        SqlState.NOT_NULL_VIOLATION,
+                        "the file lacks column \"" + column.name() + "\", which is NOT NULL and has no default");
+            }
+        }
         return columnIndexes;
     }
 
-    private void insertRows(RowFileReader reader, int[] columnIndexes) throws IOException {
+    private void readRows(RowFileReader reader, int[] columnIndexes, RowConsumer consumer) throws IOException {
         ChangeRow row = new ChangeRow(table);
         for (@Nullable String[] values = reader.readRow(); values != null; values = reader.readRow()) {
             try {
@@ -129,28 +179,28 @@ public final class FileLoader {
                                     .formatted(values.length, columnIndexes.length));
                 }
                 for (int index = 0; index < values.length; index++) {
-                    setValue(row, columnIndexes[index], values[index]);
+                    setValue(reader, row, columnIndexes[index], values[index]);
                 }
-                writer.insert(row);
+                consumer.acceptRow(row);
             } catch (LivemirrorException exception) {
                 throw addContext(reader.describePosition(), exception);
-            }
-            if (++rowCount % TRANSACTION_ROW_COUNT == 0) {
-                writer.commit();
-                writer.beginTransaction(++sequence, timestampMicros);
             }
         }
     }
 
-    private void setValue(ChangeRow row, int columnIndex, @Nullable String text) {
+    private void setValue(RowFileReader reader, ChangeRow row, int columnIndex, @Nullable String text) {
+        ColumnSchema column = table.columns().get(columnIndex);
         try {
-            if (text == null) {
+            if (text != null) {
+                FileValues.setText(row, columnIndex, reader.normalizeValue(column.type(), text));
+            } else if (column.nullable()) {
                 row.setNull(columnIndex);
             } else {
-                FileValues.setText(row, columnIndex, text);
+                throw new LivemirrorException(
+                        SqlState.NOT_NULL_VIOLATION, "the value is null, and the column is NOT NULL");
             }
         } catch (LivemirrorException exception) {
-            throw addContext("column \"" + table.columns().get(columnIndex).name() + "\"", exception);
+            throw addContext("column \"" + column.name() + "\"", exception);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.server.load;
 
+import io.livemirror.core.type.DataType;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -13,6 +14,11 @@ interface RowFileReader extends Closeable {
     /** Returns null at the end of the file. */
     @Nullable
     String @Nullable [] readRow() throws IOException;
+
+    /** Converts a spelling that is particular to the file's format to PostgreSQL's. */
+    default String normalizeValue(DataType type, String text) {
+        return text;
+    }
 
     /** Names the row that was read last, such as {@code line 7}. */
     String describePosition();

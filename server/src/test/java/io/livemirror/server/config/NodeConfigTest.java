@@ -47,6 +47,12 @@ class NodeConfigTest {
     }
 
     @Test
+    void requiredValueCannotBeEmpty() {
+        assertThatThrownBy(() -> read(MINIMAL.replace("'objects'", "''")))
+                .hasMessageContaining("object_store: the value is empty");
+    }
+
+    @Test
     void publicListenerRequiresSecurity() throws IOException {
         String publicListener = MINIMAL + "listen_host = '0.0.0.0'\nadvertised_host = 'mirror1'\n";
         assertThatThrownBy(() -> read(publicListener)).hasMessageContaining("TLS and passwords are required");
