@@ -1,5 +1,6 @@
 package io.livemirror.pgwire;
 
+import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.PostgresOrigin;
@@ -74,7 +75,7 @@ final class TestServer implements AutoCloseable {
                 QueryServiceOptions.createDefault(
                         SpillSpace.createUnlimited(directory.resolve("spill")), MEMORY_BYTES, MEMORY_BYTES, 4),
                 transport,
-                catalogService::getCatalog,
+                addService(CatalogPropagator.start(catalogService, transport)),
                 host.getWatermarks(),
                 host));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);

@@ -39,5 +39,6 @@ record PendingDefinitions(Catalog base, Catalog catalog, List<CatalogChange> cha
             changes.forEach(change -> change.edit().apply(editor, _ -> {}));
         });
         service.sourceStatements.completeSourceChanges(Objects.requireNonNull(before.get()), after, warnings);
+        service.sourceStatements.waitUntilSaved(Objects.requireNonNull(before.get()), after, warnings);
     }
 }

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.cluster.query.StatementRestartException;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -31,6 +32,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a session's queries, checks their privileges and starts them on the gateway. */
@@ -38,6 +40,8 @@ final class QueryRunner {
     /** The errors that a catalog version which this node has not yet loaded could remove. */
     private static final Set<SqlState> STALE_CATALOG_STATES =
             EnumSet.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN, SqlState.INSUFFICIENT_PRIVILEGE);
+
+    private static final int MAX_ATTEMPT_COUNT = 1000;
 
     /** A plan, and the catalog in which its names were resolved. */
     record Plan(PlannedQuery query, Catalog catalog) {}
@@ -85,12 +89,31 @@ final class QueryRunner {
     /** Starts the statement's query, and returns once its snapshot is chosen. */
     RowSource startQuery(
             PreparedStatement statement, List<Literal> parameters, @Nullable List<Column> expectedColumns) {
-        Plan plan = planExecution(statement);
-        requireSameTypes(expectedColumns, plan.query.columns());
-        return openRows(submitQuery(statement, plan, parameters, false));
+        return runWithRestarts(() -> {
+            Plan plan = planExecution(statement);
+            requireSameTypes(expectedColumns, plan.query.columns());
+            return openRows(submitQuery(statement, plan, parameters, false));
+        });
     }
 
     RowSource explainQuery(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
+        return runWithRestarts(() -> explainPlan(statement, parameters, analyze));
+    }
+
+    private RowSource runWithRestarts(Supplier<RowSource> execution) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return execution.get();
+            } catch (StatementRestartException exception) {
+                state.transaction.discardSnapshot();
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    private RowSource explainPlan(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
         Plan plan = analyze ? planExecution(statement) : planStatement(statement);
         PlanStatistics statistics = null;
         OptionalLong snapshotMicros = OptionalLong.empty();

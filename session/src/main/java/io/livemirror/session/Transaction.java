@@ -232,12 +232,17 @@ final class Transaction {
         definitions = savepoint.definitions;
     }
 
-    private void reset() {
+    /** Lets the next query choose the transaction's snapshot and catalog. */
+    void discardSnapshot() {
         if (snapshot != null) {
             snapshot.close();
         }
         snapshot = null;
         snapshotCatalog = null;
+    }
+
+    private void reset() {
+        discardSnapshot();
         hasRunQuery = false;
         savepoints.clear();
         status = Status.NONE;

@@ -100,22 +100,9 @@ final class GatewayQuery {
     }
 
     private @Nullable PlanStatistics executeAtNewSnapshot(GatewaySnapshots.@Nullable Transaction transaction) {
-        List<SourceDefinition> sources = SnapshotChooser.selectSources(request.catalog(), request.snapshotOptions());
+        List<SourceDefinition> sources = SnapshotRules.selectSources(request.catalog(), request.snapshotOptions());
         for (int attempt = 1; ; attempt++) {
-            long timestampMicros;
-            try {
-                timestampMicros = chooseTimestamp(sources);
-            } catch (LivemirrorException e) {
-                // A query that names a dropped source must fail; any other continues as if it had begun after the drop.
-                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
-                        || !request.snapshotOptions().sourceNames().isEmpty()) {
-                    throw e;
-                }
-                sources = sources.stream()
-                        .filter(source -> !services.node.isDropped(source))
-                        .toList();
-                continue;
-            }
+            long timestampMicros = chooseTimestamp(sources);
             QuerySnapshot snapshot = services.snapshots.createSnapshot(timestampMicros, sources);
             try {
                 if (transaction != null) {
@@ -144,10 +131,11 @@ final class GatewayQuery {
 
     /** The wait for a snapshot can be long, so it comes before admission and holds no permit. */
     private long chooseTimestamp(List<SourceDefinition> sources) {
-        services.node.checkNotDropped(sources);
-        long timestampMicros = services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task);
+
+        long timestampMicros =
+                services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
         return waitForAdmission()
-                ? services.chooser.chooseTimestamp(sources, request.snapshotOptions(), task)
+                ? services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task)
                 : timestampMicros;
     }
 

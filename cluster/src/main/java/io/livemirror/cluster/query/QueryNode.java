@@ -1,6 +1,6 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.GatewayCatalogs;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.error.LivemirrorException;
@@ -13,13 +13,12 @@ import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Transport;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** What the gateway's and the worker's queries on one node share. */
 record QueryNode(
         QueryServiceOptions options,
         Transport transport,
-        Supplier<Catalog> newestCatalog,
+        GatewayCatalogs catalogs,
         ClusterWatermarks watermarks,
         QueryScheduler scheduler,
         MemoryPool memory,
@@ -32,15 +31,10 @@ record QueryNode(
         return transport.getLocalNodeId();
     }
 
-    /** Returns whether {@code source}, from a query's catalog, has been dropped since. Source ids are never reused. */
-    boolean isDropped(SourceDefinition source) {
-        return !newestCatalog.get().sources().containsKey(source.id());
-    }
-
     /** Fails with SQLSTATE 40001, which restarts a query that has no output yet, if one of the sources is dropped. */
     void checkNotDropped(List<SourceDefinition> sources) {
         for (SourceDefinition source : sources) {
-            if (isDropped(source)) {
+            if (!catalogs.getCatalog().sources().containsKey(source.id())) {
                 throw new LivemirrorException(
                         SqlState.SERIALIZATION_FAILURE,
                         "source \"%s\" was dropped after the query or its transaction began".formatted(source.name()));

@@ -1,6 +1,6 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.GatewayCatalogs;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.core.error.LivemirrorException;
@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,14 +41,14 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private QueryService(
             QueryServiceOptions options,
             Transport transport,
-            Supplier<Catalog> newestCatalog,
+            GatewayCatalogs catalogs,
             ClusterWatermarks watermarks,
             ServingStores stores) {
         MemoryPool memory = new MemoryPool(options.memoryBytes(), options.nativeMemoryBytes());
         node = new QueryNode(
                 options,
                 transport,
-                newestCatalog,
+                catalogs,
                 watermarks,
                 new QueryScheduler(options.threadCount(), memory),
                 memory,
@@ -69,10 +68,10 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     public static QueryService start(
             QueryServiceOptions options,
             Transport transport,
-            Supplier<Catalog> newestCatalog,
+            GatewayCatalogs catalogs,
             ClusterWatermarks watermarks,
             ServingStores stores) {
-        QueryService service = new QueryService(options, transport, newestCatalog, watermarks, stores);
+        QueryService service = new QueryService(options, transport, catalogs, watermarks, stores);
         transport.register(Channel.QUERY, service.new Receiver());
         var _ = service.timer.scheduleWithFixedDelay(service::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         return service;

@@ -66,13 +66,12 @@ final class ReplicaChooser {
                                     || (isCached && isUsualReplicaClose(source, nodeId, view)))
                             && System.nanoTime() - startNanos < WARM_REPLICA_TIMEOUT_NANOS)) {
                 node.checkNotDropped(List.of(source));
-                long remainingNanos = SnapshotChooser.REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
+                long remainingNanos = SnapshotRules.REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
                 if (remainingNanos <= 0) {
                     node.checkNotCorrupt(List.of(source));
                     throw new LivemirrorException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "source \"%s\" has no reachable replica that has applied the snapshot at %s"
-                                    .formatted(source.name(), QuerySnapshot.formatTimestamp(timestampMicros)));
+                            SnapshotRules.describeUnappliedSnapshot(source, timestampMicros));
                 }
                 view = SnapshotChooser.waitForAdvance(watermarks, view, remainingNanos, task);
                 nodeId = chooseNode(source, view, preferredNodeIds);

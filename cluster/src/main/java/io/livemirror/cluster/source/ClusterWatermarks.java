@@ -14,8 +14,14 @@ public interface ClusterWatermarks {
      */
     WatermarkView getView();
 
+    /** Returns the latest view without subscribing or blocking. */
+    WatermarkView getCurrentView();
+
     /** Blocks until a view newer than {@code previousView} exists or the timeout elapses, and returns the latest. */
     WatermarkView waitForAdvance(WatermarkView previousView, long timeoutNanos) throws InterruptedException;
+
+    /** Returns the newest catalog version that the log of the source is known to have saved: 0 if none, and {@link Long#MAX_VALUE} if the source is dropped. */
+    long getSavedCatalogVersion(int sourceId);
 
     /** Returns the error of a corrupt object that a replica of the source has reported, or null. */
     default @Nullable String findCorruption(int sourceId) {

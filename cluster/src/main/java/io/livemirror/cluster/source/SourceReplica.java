@@ -262,6 +262,7 @@ final class SourceReplica {
                 state == null ? SourceProgress.INITIAL : state.progress(),
                 saved.sequence(),
                 saved.watermarkMicros(),
+                committed.getState().catalogVersion(),
                 ingest.hasSender(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
                 error);

@@ -9,9 +9,11 @@ import java.util.List;
  *     #NO_WATERMARK}
  * @param finished whether a replica has applied FINISH; that replica can then be pinned at any later timestamp and
  *     reports {@link #FINISHED_WATERMARK}
+ * @param commitMicros the timestamp of the last applied transaction
  * @param replicas the serving replicas that are reachable, highest watermark first; empty if none is
  */
-public record SourceWatermark(int sourceId, long watermarkMicros, boolean finished, List<Replica> replicas) {
+public record SourceWatermark(
+        int sourceId, long watermarkMicros, boolean finished, long commitMicros, List<Replica> replicas) {
     public static final long NO_WATERMARK = Long.MIN_VALUE;
     public static final long FINISHED_WATERMARK = Long.MAX_VALUE;
 

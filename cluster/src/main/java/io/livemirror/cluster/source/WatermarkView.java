@@ -14,6 +14,9 @@ public interface WatermarkView {
      */
     long getHorizonMicros();
 
+    /** Returns the newest catalog version that any source has saved. An older catalog cannot be used with this view. */
+    long getCatalogVersion();
+
     /**
      * Returns an upper bound, at the time of this call, on the lag of a snapshot at {@code snapshotMicros} over
      * {@code sourceIds}. It is 0 if they are all finished. It is at least the most advanced source clock minus the
@@ -26,7 +29,8 @@ public interface WatermarkView {
      * An upper bound on staleness.
      *
      * @param slowestSourceId the source that holds the snapshot back, or 0 if there is none
-     * @param clockSkewMicros how far the most advanced source clock is ahead of this node's; negative if it is behind
+     * @param clockSkewMicros how far the most advanced source clock is ahead of the cluster's, which is the later of
+     *     this node's and the median of the reachable nodes'; negative if it is behind
      */
-    record Lag(long lagMicros, int slowestSourceId, long clockSkewMicros) {}
+    record Lag(long lagMicros, int slowestSourceId, long clockSkewMicros, int mostAdvancedSourceId) {}
 }

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import static io.livemirror.cluster.query.SnapshotOptions.NO_MIN_TIMESTAMP;
 import static io.livemirror.cluster.query.SnapshotOptions.NO_STALENESS_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.core.error.LivemirrorException;
@@ -70,7 +71,7 @@ final class SnapshotRulesTest extends QueryTestBase {
         assertFails(startQuery(ALL_ROWS), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source_3", "not caught up");
         cluster.commitTransaction(3, 9000, builder -> builder.beginLoad(TestQueryCluster.TABLE));
         assertFails(startQuery(ALL_ROWS), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source_3", "item", "incomplete");
-        cluster.stageSource(3);
+        cluster.setStaged(3, true);
         assertThat(startQuery(ALL_ROWS).waitForSnapshot()).hasValue(9000);
         assertFails(
                 startQuery(
@@ -165,7 +166,67 @@ final class SnapshotRulesTest extends QueryTestBase {
             }
             return false;
         });
+        assertThatThrownBy(startQuery(new Gather(SCAN, List.of("source_2"), false))::waitForSnapshot)
+                .isInstanceOf(StatementRestartException.class);
         assertIdRange(startQuery(new Gather(SCAN, List.of("source_2"), false)), 0);
+    }
+
+    @Test
+    void refusesAWatermarkWhoseCatalogVersionItLacks() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.savedCatalogVersion = cluster.getCatalog().version() + 1;
+        assertFails(
+                startQuery(ALL_ROWS, new SnapshotOptions(50_000, 0, NO_MIN_TIMESTAMP, List.of(), List.of()), null),
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot load version");
+    }
+
+    @Test
+    void confirmsTheCatalogIfAllSourcesAreFinished() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.setStaged(3, true);
+        cluster.confirmationListener = () -> cluster.setStaged(3, false);
+        assertIdRange(startQuery(new Gather(SCAN, List.of("source_3"), false)), 0);
+        cluster.advanceWatermark(1, SourceWatermark.FINISHED_WATERMARK);
+        cluster.advanceWatermark(2, SourceWatermark.FINISHED_WATERMARK);
+        assertThatThrownBy(startQuery(ALL_ROWS)::waitForSnapshot).isInstanceOf(StatementRestartException.class);
+    }
+
+    @Test
+    void refusesAnyLimitWhileASourceClockIsAhead() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.clockSkewMicros = 1_000_000;
+        for (long limitMicros : new long[] {50_000, 1_500_000}) {
+            assertFails(
+                    startQuery(
+                            ALL_ROWS,
+                            new SnapshotOptions(limitMicros, 0, NO_MIN_TIMESTAMP, List.of(), List.of()),
+                            null),
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "unknown",
+                    "clock skew",
+                    "1000ms ahead");
+        }
+        assertIdRange(startQuery(ALL_ROWS), 30);
+    }
+
+    @Test
+    void activatedSourceJoinsOnlyAtThePreviousTimestamp() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.setStaged(3, true);
+        cluster.advanceWatermark(1, 301_000);
+        cluster.advanceWatermark(2, 301_000);
+        assertThat(startQuery(ALL_ROWS).waitForSnapshot()).hasValue(301_000);
+        cluster.setStaged(3, false);
+        assertThat(startQuery(
+                                ALL_ROWS,
+                                new SnapshotOptions(
+                                        NO_STALENESS_LIMIT, 0, NO_MIN_TIMESTAMP, List.of("source_3"), List.of()),
+                                null)
+                        .waitForSnapshot())
+                .hasValue(1000);
+        cluster.waitListener = () -> cluster.advanceWatermark(3, 302_000);
+        assertThat(startQuery(ALL_ROWS).waitForSnapshot()).hasValue(301_000);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.GatewayCatalogs;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -47,7 +48,7 @@ import java.util.function.UnaryOperator;
  * Three query services over real stores, without a log: a test applies changes to both serving replicas itself. Source
  * {@code i}, from 1 to 3, is served by node {@code i} and the next one.
  */
-final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
+final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, AutoCloseable {
     static final List<Integer> IDS = List.of(1, 2, 3);
     static final TableSchema TABLE = new TableSchema(
             100,
@@ -69,12 +70,16 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
     private final Map<Integer, SortedMap<Integer, SourceStore>> storesByNode = new TreeMap<>();
     private final Map<Integer, QueryServiceOptions> serviceOptions = new TreeMap<>();
     private final List<StorageEngine> engines = new ArrayList<>();
-    private final CatalogEditor catalog = new CatalogEditor(Catalog.createInitial("test"));
+    private volatile Catalog catalog = Catalog.createInitial("test");
+    volatile long savedCatalogVersion;
+    volatile long clockSkewMicros;
+    volatile Runnable confirmationListener = () -> {};
 
     TestQueryCluster(Path directory, int maxRunningQueries) throws IOException {
         for (int sourceId : IDS) {
             Placement placement = new Placement(IDS, IDS, getServingNodeIds(sourceId), sourceId);
-            catalog.putSource(new SourceDefinition(sourceId, "source_" + sourceId, false, false, placement, null));
+            updateCatalog(editor -> editor.putSource(
+                    new SourceDefinition(sourceId, "source_" + sourceId, false, false, placement, null)));
         }
         for (int nodeId : IDS) {
             Path nodeDirectory = directory.resolve("node_" + nodeId);
@@ -118,17 +123,30 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
                 QueryService.start(
                         serviceOptions.get(nodeId),
                         network.connectNode(nodeId),
-                        this::getCatalog,
+                        this,
                         this,
                         new FixedStores(storesByNode.get(nodeId))));
     }
 
-    Catalog getCatalog() {
-        return catalog.getCatalog();
+    @Override
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public Catalog confirmCatalog() {
+        confirmationListener.run();
+        return catalog;
+    }
+
+    private synchronized void updateCatalog(Consumer<CatalogEditor> edit) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        edit.accept(editor);
+        catalog = editor.build();
     }
 
     void dropSource(int sourceId) {
-        catalog.removeObject(sourceId);
+        updateCatalog(editor -> editor.removeObject(sourceId));
         getServingNodeIds(sourceId)
                 .forEach(nodeId -> storesByNode.get(nodeId).computeIfPresent(sourceId, (_, store) -> {
                     store.close();
@@ -136,8 +154,9 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
                 }));
     }
 
-    void stageSource(int sourceId) {
-        catalog.putSource(getCatalog().sources().get(sourceId).withStaged(true));
+    void setStaged(int sourceId, boolean staged) {
+        updateCatalog(
+                editor -> editor.putSource(getCatalog().sources().get(sourceId).withStaged(staged)));
     }
 
     SourceStore getStore(int nodeId, int sourceId) {
@@ -216,6 +235,16 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
     }
 
     @Override
+    public WatermarkView getCurrentView() {
+        return getView();
+    }
+
+    @Override
+    public long getSavedCatalogVersion(int sourceId) {
+        return savedCatalogVersion;
+    }
+
+    @Override
     public WatermarkView waitForAdvance(WatermarkView previousView, long timeoutNanos) throws InterruptedException {
         waitListener.run();
         TimeUnit.NANOSECONDS.sleep(Math.min(timeoutNanos, 1_000_000));
@@ -248,7 +277,8 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
                             .reversed())
                     .toList();
             long watermark = replicas.getFirst().watermarkMicros();
-            return new SourceWatermark(sourceId, watermark, watermark == SourceWatermark.FINISHED_WATERMARK, replicas);
+            return new SourceWatermark(
+                    sourceId, watermark, watermark == SourceWatermark.FINISHED_WATERMARK, 0, replicas);
         }
 
         @Override
@@ -257,12 +287,18 @@ final class TestQueryCluster implements ClusterWatermarks, AutoCloseable {
         }
 
         @Override
+        public long getCatalogVersion() {
+            return savedCatalogVersion;
+        }
+
+        @Override
         public Lag computeLag(int[] sourceIds, long snapshotMicros) {
             int slowestSourceId = Arrays.stream(sourceIds)
                     .boxed()
                     .min(Comparator.comparingLong(id -> findSource(id).watermarkMicros()))
                     .orElseThrow();
-            return new Lag(Math.max(0, sourceClockMicros - snapshotMicros), slowestSourceId, 0);
+            return new Lag(
+                    Math.max(0, sourceClockMicros - snapshotMicros), slowestSourceId, clockSkewMicros, slowestSourceId);
         }
     }
 

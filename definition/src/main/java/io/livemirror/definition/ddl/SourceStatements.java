@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.cluster.source.CatalogBarrier;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The life cycle of sources: CREATE SOURCE, ALTER SOURCE, and the work that follows FINISH and DROP. */
 public final class SourceStatements {
     private static final long FINISH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long PROPAGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private interface OriginEdit {
         PostgresOrigin editOrigin(PostgresOrigin origin, Catalog catalog, Consumer<String> notices);
@@ -60,7 +63,7 @@ public final class SourceStatements {
         for (SourceDefinition previous : before.sources().values()) {
             SourceDefinition current = after.sources().get(previous.id());
             boolean isFinishedNow = current != null && current.finished() && !previous.finished();
-            if (isFinishedNow && !waitForFinish(previous.id(), deadlineNanos)) {
+            if (isFinishedNow && !waitUntil(() -> isFinished(previous.id()), deadlineNanos)) {
                 warnings.accept("source \"" + previous.name() + "\" is finished once its log is available");
             }
             PostgresOrigin origin = previous.postgres();
@@ -258,12 +261,37 @@ public final class SourceStatements {
         return Settings.parseBooleanOption("staged", options.getOrDefault("staged", "false"));
     }
 
-    /** Waits so that the statement after FINISH is no longer held back by the source. */
-    private boolean waitForFinish(int sourceId, long deadlineNanos) {
-        WatermarkView view = watermarks.getView();
+    /**
+     * Waits at the {@link CatalogBarrier}. If a log stays unavailable, an added source is an error, since queries could omit
+     * its rows. Any other change is a warning, so that failed sources can be dropped one by one.
+     */
+    public void waitUntilSaved(Catalog before, Catalog after, Consumer<String> warnings) {
+        CatalogBarrier change = new CatalogBarrier(before, after);
+        waitUntil(
+                () -> change.findPendingSource(watermarks) == null,
+                System.nanoTime() + (change.addsSource() ? PROPAGATION_TIMEOUT_NANOS : FINISH_TIMEOUT_NANOS));
+        SourceDefinition pending = change.findPendingSource(watermarks);
+        if (pending == null) {
+            return;
+        }
+        String message =
+                "the change is committed, but a node may not see it until the log of source \"%s\" is available"
+                        .formatted(pending.name());
+        if (change.addsSource()) {
+            throw new LivemirrorException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+        }
+        warnings.accept(message);
+    }
+
+    private boolean isFinished(int sourceId) {
+        SourceWatermark source = watermarks.getCurrentView().findSource(sourceId);
+        return source != null && source.finished();
+    }
+
+    private boolean waitUntil(BooleanSupplier condition, long deadlineNanos) {
+        WatermarkView view = watermarks.getCurrentView();
         while (true) {
-            SourceWatermark source = view.findSource(sourceId);
-            if (source != null && source.finished()) {
+            if (condition.getAsBoolean()) {
                 return true;
             }
             long remainingNanos = deadlineNanos - System.nanoTime();

@@ -119,7 +119,7 @@ final class Node {
                         config.node(), directory.assignDiskId(), directory.hasLog(), describeStoreLocation())));
         directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
         Transport transport = startTransport(catalogs);
-        addService(CatalogPropagator.start(catalogs, transport));
+        CatalogPropagator propagator = addService(CatalogPropagator.start(catalogs, transport));
         setFirstPassword(catalogs);
         registration.registerNode(fatalErrorHandler);
 
@@ -139,7 +139,7 @@ final class Node {
                         memory.queryBytes(),
                         config.queryThreadCount()),
                 transport,
-                catalogs::getCatalog,
+                propagator,
                 host.getWatermarks(),
                 host));
         PostgresConnector connector = addService(PostgresConnector.start(

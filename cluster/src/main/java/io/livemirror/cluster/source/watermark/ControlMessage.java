@@ -23,7 +23,7 @@ sealed interface ControlMessage {
      * @param subscribes whether the receiver should also send each change, for a short lease
      * @param coordinates whether the sender computes the horizon
      */
-    record Poll(long sentMicros, boolean subscribes, boolean coordinates, long horizonMicros)
+    record Poll(long sentMicros, boolean subscribes, boolean coordinates, long horizonMicros, long catalogVersion)
             implements ControlMessage {}
 
     /**
@@ -32,7 +32,13 @@ sealed interface ControlMessage {
      * @param pollSentMicros the receiver's time in the poll that this answers
      * @param sentMicros the sender's time
      */
-    record Report(long pollSentMicros, long sentMicros, long clockOriginMicros, List<ReplicaReport> replicas)
+    record Report(
+            long pollSentMicros,
+            long sentMicros,
+            long clockOriginMicros,
+            long wallMicros,
+            long catalogVersion,
+            List<ReplicaReport> replicas)
             implements ControlMessage {}
 
     static ByteBuffer encode(ControlMessage message) {
@@ -42,7 +48,9 @@ sealed interface ControlMessage {
                 Fields.putBoolean(target, true);
                 Fields.putBoolean(target.putLong(poll.sentMicros()), poll.subscribes());
                 Fields.putBoolean(target, poll.coordinates());
-                yield target.putLong(poll.horizonMicros()).flip();
+                yield target.putLong(poll.horizonMicros())
+                        .putLong(poll.catalogVersion())
+                        .flip();
             }
             case Report report -> encodeReport(report);
         };
@@ -56,8 +64,19 @@ sealed interface ControlMessage {
         }
         boolean isPoll = Fields.getBoolean(source);
         return isPoll
-                ? new Poll(source.getLong(), Fields.getBoolean(source), Fields.getBoolean(source), source.getLong())
-                : new Report(source.getLong(), source.getLong(), source.getLong(), decodeReplicas(source));
+                ? new Poll(
+                        source.getLong(),
+                        Fields.getBoolean(source),
+                        Fields.getBoolean(source),
+                        source.getLong(),
+                        source.getLong())
+                : new Report(
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        source.getLong(),
+                        decodeReplicas(source));
     }
 
     private static ByteBuffer encodeReport(Report report) {
@@ -68,12 +87,15 @@ sealed interface ControlMessage {
         ByteBuffer target = ByteBuffer.allocate(maximumBytes).put(VERSION);
         Fields.putBoolean(target, false);
         target.putLong(report.pollSentMicros()).putLong(report.sentMicros()).putLong(report.clockOriginMicros());
+        target.putLong(report.wallMicros()).putLong(report.catalogVersion());
         for (ReplicaReport replica : report.replicas()) {
             target.putInt(replica.sourceId()).putInt(replica.leaderNodeId());
             Fields.putBoolean(target, replica.serving());
             Fields.putBoolean(target, replica.finished());
             replica.progress().encode(target);
-            target.putLong(replica.savedSequence()).putLong(replica.savedWatermarkMicros());
+            target.putLong(replica.savedSequence())
+                    .putLong(replica.savedWatermarkMicros())
+                    .putLong(replica.catalogVersion());
             Fields.putBoolean(target, replica.hasSender());
             target.putLong(replica.anomalyCount());
             Fields.putBytes(target, encodeError(replica));
@@ -90,6 +112,7 @@ sealed interface ControlMessage {
                     Fields.getBoolean(source),
                     Fields.getBoolean(source),
                     SourceProgress.decode(source),
+                    source.getLong(),
                     source.getLong(),
                     source.getLong(),
                     Fields.getBoolean(source),

@@ -9,16 +9,26 @@ import org.jspecify.annotations.Nullable;
 /** The watermarks of all sources at one moment. */
 final class ImmutableView implements WatermarkView {
     /** Older timestamps count as this one in lag, so that differences cannot overflow. */
-    private static final long OLDEST_MICROS = Long.MIN_VALUE / 8;
+    static final long OLDEST_MICROS = Long.MIN_VALUE / 8;
 
     private final Int2ObjectHashMap<Source> sources;
     private final long horizonMicros;
+    private final long catalogVersion;
     private final SteadyClock clock;
+    private final long medianWallOffsetMicros;
 
     /** A source whose clock was {@code sourceClockMicros} at its last contact, on this node's steady clock. */
     record Source(SourceWatermark watermark, long contactMicros, long sourceClockMicros) {}
 
-    ImmutableView(Int2ObjectHashMap<Source> sources, long horizonMicros, SteadyClock clock) {
+    /** The median of the nodes' wall clocks is {@code medianWallOffsetMicros} ahead of this node's steady clock. */
+    ImmutableView(
+            Int2ObjectHashMap<Source> sources,
+            long horizonMicros,
+            long catalogVersion,
+            SteadyClock clock,
+            long medianWallOffsetMicros) {
+        this.catalogVersion = catalogVersion;
+        this.medianWallOffsetMicros = medianWallOffsetMicros;
         this.sources = sources;
         this.horizonMicros = horizonMicros;
         this.clock = clock;
@@ -36,35 +46,44 @@ final class ImmutableView implements WatermarkView {
     }
 
     @Override
+    public long getCatalogVersion() {
+        return catalogVersion;
+    }
+
+    @Override
     public Lag computeLag(int[] sourceIds, long snapshotMicros) {
         long steadyMicros = clock.getMicros();
-        long wallMicros = clock.getWallMicros();
+        long wallMicros = Math.max(clock.getWallMicros(), steadyMicros + medianWallOffsetMicros);
         long boundedSnapshotMicros = Math.clamp(snapshotMicros, OLDEST_MICROS, -OLDEST_MICROS);
         long advancedMicros = OLDEST_MICROS;
         long longestSilenceMicros = 0;
         long lowestWatermarkMicros = Long.MAX_VALUE;
         int slowestSourceId = 0;
+        int mostAdvancedSourceId = 0;
         for (int sourceId : sourceIds) {
             Source source = sources.get(sourceId);
             if (source == null) {
-                return new Lag(Long.MAX_VALUE, sourceId, 0);
+                return new Lag(Long.MAX_VALUE, sourceId, 0, sourceId);
             }
             if (source.watermark().finished()) {
                 continue;
             }
             long silenceMicros = steadyMicros - source.contactMicros();
             longestSilenceMicros = Math.max(longestSilenceMicros, silenceMicros);
-            advancedMicros = Math.max(advancedMicros, source.sourceClockMicros() + silenceMicros);
+            if (source.sourceClockMicros() + silenceMicros > advancedMicros) {
+                advancedMicros = source.sourceClockMicros() + silenceMicros;
+                mostAdvancedSourceId = sourceId;
+            }
             if (source.watermark().watermarkMicros() < lowestWatermarkMicros) {
                 lowestWatermarkMicros = source.watermark().watermarkMicros();
                 slowestSourceId = sourceId;
             }
         }
         if (slowestSourceId == 0) {
-            return new Lag(0, 0, 0);
+            return new Lag(0, 0, 0, 0);
         }
-        // This node's clock counts too: a backlog that delays all sources equally shows in none of theirs.
+        // The cluster's clock counts too: a backlog that delays all sources equally shows in none of theirs.
         long lagMicros = Math.max(Math.max(advancedMicros, wallMicros) - boundedSnapshotMicros, longestSilenceMicros);
-        return new Lag(lagMicros, slowestSourceId, advancedMicros - wallMicros);
+        return new Lag(lagMicros, slowestSourceId, advancedMicros - wallMicros, mostAdvancedSourceId);
     }
 }

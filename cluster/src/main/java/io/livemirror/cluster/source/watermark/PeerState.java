@@ -16,6 +16,8 @@ final class PeerState {
     long changeMicros = ControlMessage.NONE;
 
     boolean disconnected;
+    /** A lower bound on the peer's wall clock minus this node's steady clock. */
+    long wallOffsetMicros = ImmutableView.OLDEST_MICROS;
 
     private final long[] offsetSamples = new long[SAMPLE_COUNT];
     private long sampleCount;

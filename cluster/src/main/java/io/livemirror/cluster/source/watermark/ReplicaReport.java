@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one member of a source's group.
  *
  * @param serving whether the member answers queries; only then does {@code progress} say what it has applied
+ * @param catalogVersion the newest that the source's log has saved
  */
 public record ReplicaReport(
         int sourceId,
@@ -17,6 +18,7 @@ public record ReplicaReport(
         SourceProgress progress,
         long savedSequence,
         long savedWatermarkMicros,
+        long catalogVersion,
         boolean hasSender,
         long anomalyCount,
         @Nullable String error) {
@@ -37,6 +39,7 @@ public record ReplicaReport(
                         progress,
                         previous.savedSequence,
                         previous.savedWatermarkMicros,
+                        catalogVersion,
                         hasSender,
                         anomalyCount,
                         error));

@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.watermark;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.cluster.source.entry.SourceProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +22,9 @@ final class SourceReports {
     private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
     private @Nullable ReplicaReport highestServing;
     private long highestContactMicros;
+    private SourceProgress.Contact latestContact = SourceProgress.INITIAL.contact();
+    private long latestContactSeenMicros;
+    private long catalogVersion;
     private final Map<Integer, Long> contactMicrosByNode = new HashMap<>();
     private ImmutableView.@Nullable Source published;
 
@@ -28,8 +32,15 @@ final class SourceReports {
         this.sourceId = sourceId;
     }
 
-    /** Records a report whose last contact was at {@code reportContactMicros} on this node's steady clock. */
-    void put(int nodeId, ReplicaReport report, long reportContactMicros) {
+    /** Records a report whose last contact converts to {@code convertedMicros} on this node's steady clock. */
+    void put(int nodeId, ReplicaReport report, long convertedMicros, long nowMicros) {
+        if (report.serving() && !report.progress().contact().equals(latestContact)) {
+            latestContact = report.progress().contact();
+            latestContactSeenMicros = nowMicros;
+        }
+        // A contact with an earlier process of a node whose clock has since moved back converts to a future time.
+        long reportContactMicros = Math.min(convertedMicros, latestContactSeenMicros);
+        catalogVersion = Math.max(catalogVersion, report.catalogVersion());
         reports.put(nodeId, report);
         contactMicrosByNode.put(nodeId, reportContactMicros);
         published = null;
@@ -38,6 +49,10 @@ final class SourceReports {
             highestServing = report;
             highestContactMicros = reportContactMicros;
         }
+    }
+
+    long getCatalogVersion() {
+        return catalogVersion;
     }
 
     void remove(int nodeId) {
@@ -86,7 +101,12 @@ final class SourceReports {
                 contactMicros = Objects.requireNonNull(contactMicrosByNode.get(nodeId));
             }
             published = new ImmutableView.Source(
-                    new SourceWatermark(sourceId, report.getPinnableMicros(), report.finished(), replicas),
+                    new SourceWatermark(
+                            sourceId,
+                            report.getPinnableMicros(),
+                            report.finished(),
+                            report.progress().commitMicros(),
+                            replicas),
                     contactMicros,
                     report.progress().contact().sourceClockMicros());
         }

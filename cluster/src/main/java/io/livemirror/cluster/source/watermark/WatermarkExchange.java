@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.watermark;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogExchange;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
@@ -48,7 +49,8 @@ public final class WatermarkExchange {
     private final List<ReplicaReport> unpublishedReports = new ArrayList<>();
     private final SortedMap<Integer, Long> leaseEndMicros = new TreeMap<>();
     private final Deque<Observation> observations = new ArrayDeque<>();
-    private Catalog catalog;
+    private volatile Catalog catalog;
+    private volatile long nextCatalogRequestMicros = ControlMessage.NONE;
     private long horizonMicros = ControlMessage.NONE;
     private long coordinatorContactMicros;
     private long nextPollMicros;
@@ -72,7 +74,10 @@ public final class WatermarkExchange {
             public void onMessage(int senderNodeId, ByteBuffer message) {
                 switch (ControlMessage.decode(message)) {
                     case ControlMessage.Poll poll -> logExecutor.execute(() -> answerPoll(senderNodeId, poll));
-                    case ControlMessage.Report report -> table.putRemoteReport(senderNodeId, report);
+                    case ControlMessage.Report report -> {
+                        requestNewerCatalog(senderNodeId, report.catalogVersion());
+                        table.putRemoteReport(senderNodeId, report);
+                    }
                 }
             }
 
@@ -151,8 +156,8 @@ public final class WatermarkExchange {
             }
         }
         if (coordinates || subscribes) {
-            ByteBuffer poll =
-                    ControlMessage.encode(new ControlMessage.Poll(nowMicros, subscribes, coordinates, horizonMicros));
+            ByteBuffer poll = ControlMessage.encode(
+                    new ControlMessage.Poll(nowMicros, subscribes, coordinates, horizonMicros, catalog.version()));
             // The coordinator's polls carry the horizon, so it omits none.
             long renewalMicros = coordinates
                     ? 0
@@ -164,7 +169,15 @@ public final class WatermarkExchange {
         }
     }
 
+    private void requestNewerCatalog(int peerId, long peerVersion) {
+        if (peerVersion > catalog.version() && clock.getMicros() >= nextCatalogRequestMicros) {
+            nextCatalogRequestMicros = clock.getMicros() + POLL_INTERVAL_MICROS;
+            CatalogExchange.requestCatalog(transport, peerId, catalog.version());
+        }
+    }
+
     private void answerPoll(int peerId, ControlMessage.Poll poll) {
+        requestNewerCatalog(peerId, poll.catalogVersion());
         if (poll.subscribes()) {
             leaseEndMicros.put(peerId, clock.getMicros() + LEASE_MICROS);
         }
@@ -184,6 +197,11 @@ public final class WatermarkExchange {
 
     private ByteBuffer encodeReport(long pollSentMicros, SortedMap<Integer, ReplicaReport> replicas) {
         return ControlMessage.encode(new ControlMessage.Report(
-                pollSentMicros, clock.getMicros(), clock.getOriginMicros(), List.copyOf(replicas.values())));
+                pollSentMicros,
+                clock.getMicros(),
+                clock.getOriginMicros(),
+                clock.getWallMicros(),
+                catalog.version(),
+                List.copyOf(replicas.values())));
     }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ public final class WatermarkTable implements ClusterWatermarks {
     private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
     private final SortedMap<Integer, SourceReports> sources = new TreeMap<>();
     private long horizonMicros = ControlMessage.NONE;
+    private long medianWallOffsetMicros = ImmutableView.OLDEST_MICROS;
+    private int nextCatalogId;
     private long subscriptionMicros = ControlMessage.NONE;
     private volatile @Nullable ImmutableView view;
     private volatile long demandEndMicros = ControlMessage.NONE;
@@ -71,7 +74,7 @@ public final class WatermarkTable implements ClusterWatermarks {
         return getView();
     }
 
-    /** Returns the latest view without subscribing or blocking. */
+    @Override
     public WatermarkView getCurrentView() {
         ImmutableView current = view;
         return current != null ? current : computeLocked(this::publishView);
@@ -98,6 +101,14 @@ public final class WatermarkTable implements ClusterWatermarks {
     public @Nullable String findCorruption(int sourceId) {
         return computeLocked(() -> Optional.ofNullable(sources.get(sourceId)).flatMap(SourceReports::findCorruption))
                 .orElse(null);
+    }
+
+    @Override
+    public long getSavedCatalogVersion(int sourceId) {
+        return computeLocked(() -> {
+            SourceReports source = sources.get(sourceId);
+            return source != null ? source.getCatalogVersion() : sourceId < nextCatalogId ? Long.MAX_VALUE : 0;
+        });
     }
 
     /** Keeps this node subscribed for a while. */
@@ -139,6 +150,7 @@ public final class WatermarkTable implements ClusterWatermarks {
 
     void setCatalog(Catalog catalog, int localNodeId) {
         update(() -> {
+            nextCatalogId = catalog.nextId();
             sources.keySet().retainAll(catalog.sources().keySet());
             catalog.sources().keySet().forEach(sourceId -> sources.computeIfAbsent(sourceId, SourceReports::new));
             for (int nodeId : List.copyOf(peers.keySet())) {
@@ -170,6 +182,8 @@ public final class WatermarkTable implements ClusterWatermarks {
             peer.contactMicros = clock.getMicros();
             if (report.pollSentMicros() != ControlMessage.NONE) {
                 peer.addRoundTrip(report);
+                peer.wallOffsetMicros = report.wallMicros() - peer.contactMicros;
+                medianWallOffsetMicros = computeMedianWallOffset();
                 removeReports(nodeId);
             } else {
                 peer.changeMicros = peer.contactMicros;
@@ -195,6 +209,7 @@ public final class WatermarkTable implements ClusterWatermarks {
         runLocked(() -> peers.forEach((nodeId, peer) -> {
             if (peer.reachable && nowMicros - peer.contactMicros > SILENCE_MICROS) {
                 peer.reachable = false;
+                medianWallOffsetMicros = computeMedianWallOffset();
                 update(() -> removeReports(nodeId));
             }
         }));
@@ -235,8 +250,19 @@ public final class WatermarkTable implements ClusterWatermarks {
             source.put(
                     nodeId,
                     report,
-                    Math.min(clock.getMicros(), leader == null ? contactMicros : leader.convertTime(contactMicros)));
+                    leader == null ? contactMicros : leader.convertTime(contactMicros),
+                    clock.getMicros());
         }
+    }
+
+    /** This node counts as the earliest clock, because lag takes the later of the median and its own anyway. */
+    private long computeMedianWallOffset() {
+        long[] offsets = LongStream.concat(
+                        LongStream.of(ImmutableView.OLDEST_MICROS),
+                        peers.values().stream().filter(peer -> peer.reachable).mapToLong(peer -> peer.wallOffsetMicros))
+                .sorted()
+                .toArray();
+        return offsets[offsets.length / 2];
     }
 
     private void removeReports(int nodeId) {
@@ -254,7 +280,11 @@ public final class WatermarkTable implements ClusterWatermarks {
                     published.put(sourceId, value);
                 }
             });
-            current = new ImmutableView(published, horizonMicros, clock);
+            long catalogVersion = sources.values().stream()
+                    .mapToLong(SourceReports::getCatalogVersion)
+                    .max()
+                    .orElse(0);
+            current = new ImmutableView(published, horizonMicros, catalogVersion, clock, medianWallOffsetMicros);
             view = current;
         }
         return current;

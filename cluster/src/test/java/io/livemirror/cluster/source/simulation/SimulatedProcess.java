@@ -1,9 +1,11 @@
 package io.livemirror.cluster.source.simulation;
 
+import io.livemirror.cluster.catalog.CatalogExchange;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.MemoryUsage;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
@@ -71,10 +73,12 @@ final class SimulatedProcess {
                 this::submitLogTask,
                 createExecutor(() -> node.maximumWriteNanos),
                 createExecutor(() -> Scheduler.MILLISECOND));
+        Transport transport = cluster.network.connect(node.id, this::runTask);
+        var _ = new CatalogExchange(catalogs, transport, backgroundExecutor);
         sourceNode = new SourceNode(
                 cluster.options,
                 environment,
-                cluster.network.connect(node.id, this::runTask),
+                transport,
                 catalogs,
                 new TrackingEngine(),
                 createExecutor(() -> node.maximumReplayNanos),

@@ -2,10 +2,15 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.cluster.query.SnapshotRules;
 import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.core.error.SqlState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lag, the horizon, and the traffic that spreads them. */
 class WatermarkTest {
@@ -88,6 +93,39 @@ class WatermarkTest {
                             .getFirst()
                             .lagMicros())
                     .isGreaterThan(1_000_000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 120", "3, 120", "3, 35"})
+    void formerLeaderWithASlowClockRefusesAStoppedSource(int nodeCount, long behindSeconds) {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, nodeCount)) {
+            int sourceId = cluster.createSource();
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            new ScriptedStream(cluster, sourceId, 0)
+                    .addHeartbeat(cluster.scheduler.getWallMicros())
+                    .send();
+            cluster.scheduler.runFor(33 * Scheduler.SECOND);
+            SimulatedNode leader = cluster.findLeader(sourceId);
+            leader.kill();
+            leader.wallOffsetMicros = -behindSeconds * 1_000_000;
+            leader.start();
+
+            SnapshotRules rules = new SnapshotRules(leader);
+            SnapshotOptions options =
+                    new SnapshotOptions(500_000, 0, SnapshotOptions.NO_MIN_TIMESTAMP, List.of(), List.of());
+            SnapshotRules.Decision decision = null;
+            for (int step = 0; step < 100; step++) {
+                leader.process.sourceNode.getWatermarks().noteDemand();
+                cluster.scheduler.runFor(50 * Scheduler.MILLISECOND);
+                decision = rules.chooseSnapshot(
+                        cluster.getCatalog().version(),
+                        SnapshotRules.selectSources(cluster.getCatalog(), options),
+                        options,
+                        leader.process.sourceNode.getWatermarks().getCurrentView());
+                assertThat(decision).isInstanceOf(SnapshotRules.Refused.class);
+            }
+            assertThat(((SnapshotRules.Refused) decision).state()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
         }
     }
 

@@ -1,0 +1,144 @@
+package io.livemirror.cluster.catalog;
+
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * Passes catalog versions between nodes, so that a node which cannot reach the object store still has the newest. It has
+ * no thread or clock of its own. Thread-safe.
+ */
+public final class CatalogExchange implements MessageReceiver {
+    /** The sender's version, and a request for any newer one. */
+    private static final byte REQUEST = 1;
+    /** A version and its compressed object. */
+    private static final byte CONTENT = 2;
+    /** The sender's version, in reply to a content. */
+    private static final byte ACKNOWLEDGEMENT = 3;
+
+    private final CatalogService catalogs;
+    private final Transport transport;
+    private final Executor executor;
+    private final Map<Integer, Long> acknowledgedVersions = new HashMap<>();
+    private final Set<Integer> unreachableNodeIds = new HashSet<>();
+    private volatile Content content = new Content(0, ByteBuffer.allocate(0));
+
+    private record Content(long version, ByteBuffer compressed) {}
+
+    /** Creates the receiver of {@link Channel#CATALOG}. {@code executor} encodes and decodes, and does no I/O. */
+    public CatalogExchange(CatalogService catalogs, Transport transport, Executor executor) {
+        this.catalogs = catalogs;
+        this.transport = transport;
+        this.executor = executor;
+        transport.register(Channel.CATALOG, this);
+    }
+
+    /** Asks {@code nodeId} to send its catalog if that is newer than {@code knownVersion}. */
+    public static void requestCatalog(Transport transport, int nodeId, long knownVersion) {
+        transport.send(nodeId, Channel.CATALOG, encodeHeader(REQUEST, knownVersion));
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, ByteBuffer message) {
+        byte type = message.get();
+        long version = message.getLong();
+        recordVersion(senderNodeId, version);
+        if (type == REQUEST && version < catalogs.getCatalog().version()) {
+            executor.execute(() -> sendCatalog(senderNodeId));
+        } else if (type == CONTENT) {
+            byte[] compressed = new byte[message.remaining()];
+            message.get(compressed);
+            executor.execute(() -> adoptCatalog(senderNodeId, version, compressed));
+        }
+    }
+
+    @Override
+    public synchronized void onDisconnected(int nodeId) {
+        unreachableNodeIds.add(nodeId);
+        notifyAll();
+    }
+
+    /** Sends this node's catalog to all others, and waits until the reachable ones have {@code version}. */
+    void announceVersion(long version, Duration timeout) {
+        List<Integer> peerIds = catalogs.getCatalog().nodes().keySet().stream()
+                .filter(nodeId -> nodeId != transport.getLocalNodeId())
+                .toList();
+        peerIds.forEach(this::sendCatalog);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        try {
+            for (int nodeId : peerIds) {
+                waitForAcknowledgement(nodeId, version, deadlineNanos);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private synchronized void waitForAcknowledgement(int nodeId, long version, long deadlineNanos)
+            throws InterruptedException {
+        while (acknowledgedVersions.getOrDefault(nodeId, 0L) < version && !unreachableNodeIds.contains(nodeId)) {
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            if (remainingNanos <= 0) {
+                unreachableNodeIds.add(nodeId);
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        }
+    }
+
+    private synchronized void recordVersion(int nodeId, long version) {
+        unreachableNodeIds.remove(nodeId);
+        acknowledgedVersions.merge(nodeId, version, Math::max);
+        notifyAll();
+    }
+
+    private void sendCatalog(int nodeId) {
+        Catalog catalog = catalogs.getCatalog();
+        Content current = content;
+        if (current.version < catalog.version()) {
+            ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+            try (OutputStream output = new DeflaterOutputStream(compressed)) {
+                output.write(CatalogStore.encodeCatalog(catalog));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            current = new Content(catalog.version(), ByteBuffer.wrap(compressed.toByteArray()));
+            content = current;
+        }
+        transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, current.version), current.compressed);
+    }
+
+    private void adoptCatalog(int senderNodeId, long version, byte[] compressed) {
+        if (version > catalogs.getCatalog().version()) {
+            try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
+                catalogs.publish(CatalogStore.decodeCatalog(input.readAllBytes(), "from node " + senderNodeId));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        transport.send(
+                senderNodeId,
+                Channel.CATALOG,
+                encodeHeader(ACKNOWLEDGEMENT, catalogs.getCatalog().version()));
+    }
+
+    private static ByteBuffer encodeHeader(byte type, long version) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(type).putLong(version).flip();
+    }
+}

@@ -1,0 +1,10 @@
+package io.livemirror.cluster.catalog;
+
+/** The catalog as a gateway needs it. Thread-safe. */
+public interface GatewayCatalogs {
+    /** Returns the newest version that this node knows. Never blocks. */
+    Catalog getCatalog();
+
+    /** Returns a version that is at least as new as the object store's was when this call began. Blocks. */
+    Catalog confirmCatalog();
+}
