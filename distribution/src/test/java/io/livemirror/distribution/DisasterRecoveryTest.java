@@ -6,8 +6,6 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.distribution.fixture.CommandResult;
-import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,10 +13,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
-/** The remedies of docs/operations.md for a corrupt object and for lost logs, on real processes. */
+/** The remedies of docs/operations.md for a corrupt object, on real processes. */
 class DisasterRecoveryTest {
     private static final long START_MICROS = 1_600_000_000_000_000L;
     private static final String SCHEMA =
@@ -62,26 +59,6 @@ class DisasterRecoveryTest {
         }
     }
 
-    @Test
-    void sourceWhoseLogsAreLostContinuesFromItsCheckpoint() throws Exception {
-        try (TestCluster cluster = startWithCheckpoint(3)) {
-            assertThat(recoverFromCheckpoint(cluster).requireFailure()).contains("is not behind checkpoint");
-            cluster.getProcesses().kill();
-            for (int nodeId = 1; nodeId <= 3; nodeId++) {
-                IoUtil.delete(cluster.getNode(nodeId).dataDirectory().toFile(), false);
-            }
-            cluster.startStoppedNodes();
-
-            recoverFromCheckpoint(cluster).requireSuccess();
-
-            waitUntil(() -> assertThat(cluster.queryRows("SELECT saved_sequence FROM system.sources"))
-                    .containsExactly("1"));
-            sendTransaction(cluster, 2, formatInsert("damaged", 2));
-            waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM damaged ORDER BY id"))
-                    .containsExactly("1", "2"));
-        }
-    }
-
     /** The checkpoint has one data file, of the table {@code damaged}. */
     private static TestCluster startWithCheckpoint(int nodeCount) throws Exception {
         TestCluster cluster = new TestCluster(nodeCount, "1g");
@@ -109,11 +86,6 @@ class DisasterRecoveryTest {
                 .singleElement()
                 .asString()
                 .contains(name);
-    }
-
-    private static CommandResult recoverFromCheckpoint(TestCluster cluster) throws IOException {
-        String server = "127.0.0.1:" + cluster.getNode(2).httpPort();
-        return Commands.runLivemirror("admin", "recover-source", "--server", server, "--from-checkpoint", "shard");
     }
 
     private static void sendTransaction(TestCluster cluster, long sequence, String... changes) throws IOException {

@@ -15,11 +15,11 @@ import java.util.Set;
  * loads even. A node then exchanges log messages with few peers, so more of them share a packet, and half of the nodes
  * can answer a query over all sources.
  */
-final class InitialPlacement {
+public final class InitialPlacement {
     private InitialPlacement() {}
 
     /** The first member leads and the first few serve, so each is the node with the fewest sources in that role. */
-    static Placement choose(Catalog catalog) {
+    public static Placement choose(Catalog catalog) {
         List<Integer> candidates = new ArrayList<>(catalog.nodes().values().stream()
                 .filter(node -> !node.draining())
                 .map(NodeDefinition::id)

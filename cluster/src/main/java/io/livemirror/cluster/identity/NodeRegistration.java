@@ -175,7 +175,7 @@ public final class NodeRegistration implements AutoCloseable {
         if (!hasRegisteredDisk(catalog) || !catalog.identity().incarnationId().equals(incarnationId)) {
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
-                    "another process has taken over node_id %d or object_store while this node did not answer"
+                    "while node %d did not answer, it was declared lost, or another process took over its node_id or object_store"
                             .formatted(nodeId));
         }
         return catalog.nodes().containsKey(nodeId);

@@ -7,11 +7,13 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -22,43 +24,54 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the catalog's placement repaired and balanced. The running node with the lowest id asks all nodes for a report
  * once a second, and the others stand by while they hear it. Two balancers at once are harmless, because a plan is
- * stored only on top of the catalog version that it was made for.
+ * stored only on top of the sources and nodes that it was made for.
  */
-public final class Balancer implements MessageReceiver, AutoCloseable {
+public final class Balancer implements MessageReceiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
     private static final int TAKEOVER_ROUND_COUNT = 3;
 
     private final CatalogService catalogs;
     private final Transport transport;
     private final Supplier<LoadReport> localReports;
-    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("balancer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-    private final Map<Integer, LoadReport> receivedReports = new ConcurrentHashMap<>();
+    private final Executor executor;
+    private final Map<Integer, LoadReport> receivedReports = new HashMap<>();
     private final NodeMonitor monitor = new NodeMonitor();
     private final SourceWeights weights = new SourceWeights();
     private int unsupervisedRoundCount;
 
-    private Balancer(CatalogService catalogs, Transport transport, Supplier<LoadReport> localReports) {
+    private interface Task {
+        void run() throws IOException;
+    }
+
+    /** Creates a balancer whose caller runs {@link #scheduleRound} once a second. {@code executor} has one thread. */
+    public Balancer(
+            CatalogService catalogs, Transport transport, Supplier<LoadReport> localReports, Executor executor) {
         this.catalogs = catalogs;
         this.transport = transport;
         this.localReports = localReports;
+        this.executor = executor;
+        transport.register(Channel.PLACEMENT, this);
     }
 
-    public static Balancer start(CatalogService catalogs, Transport transport, Supplier<LoadReport> localReports) {
-        Balancer balancer = new Balancer(catalogs, transport, localReports);
-        transport.register(Channel.PLACEMENT, balancer);
-        var _ = balancer.executor.scheduleWithFixedDelay(balancer::runRound, 1, 1, TimeUnit.SECONDS);
-        return balancer;
+    /** Runs a balancer on its own thread until the result is closed. */
+    public static AutoCloseable start(CatalogService catalogs, Transport transport, Supplier<LoadReport> localReports) {
+        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name("balancer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+        Balancer balancer = new Balancer(catalogs, transport, localReports, executor);
+        var _ = executor.scheduleWithFixedDelay(balancer::scheduleRound, 1, 1, TimeUnit.SECONDS);
+        return executor::shutdown;
     }
 
     /** Handles a report, or an empty message, which asks for one. */
     @Override
     public void onMessage(int senderNodeId, ByteBuffer message) {
-        if (message.hasRemaining()) {
-            receivedReports.put(senderNodeId, LoadReport.decode(message));
-            return;
-        }
-        executor.execute(() -> {
+        byte[] report = new byte[message.remaining()];
+        message.get(report);
+        submitTask(() -> {
+            if (report.length > 0) {
+                receivedReports.put(senderNodeId, LoadReport.decode(report));
+                return;
+            }
             if (senderNodeId < transport.getLocalNodeId()) {
                 unsupervisedRoundCount = 0;
             }
@@ -66,9 +79,18 @@ public final class Balancer implements MessageReceiver, AutoCloseable {
         });
     }
 
-    @Override
-    public void close() {
-        executor.shutdown();
+    public void scheduleRound() {
+        submitTask(this::runRound);
+    }
+
+    private void submitTask(Task task) {
+        executor.execute(() -> {
+            try {
+                task.run();
+            } catch (IOException | LivemirrorException e) {
+                LOGGER.warn("Cannot check or change the placement: {}", e.getMessage());
+            }
+        });
     }
 
     private void runRound() {
@@ -89,19 +111,15 @@ public final class Balancer implements MessageReceiver, AutoCloseable {
         }
         NodeStates states = monitor.addRound(catalog, reports);
         weights.addRound(reports.values());
-        // A node that is cut off would otherwise take all the others for lost.
-        if (2 * reports.size() > catalog.nodes().size()) {
-            try {
-                storePlan(catalog, states);
-            } catch (LivemirrorException e) {
-                LOGGER.warn("Cannot change the placement: {}", e.getMessage());
-            }
-        }
+        List<SourceDefinition> changes = new MovePlanner(
+                        catalog, states, SourceHealth.collect(catalog, reports), weights::getWeight)
+                .planRound();
+        // A node that is cut off would otherwise remove all the others. It moves only sources whose quorum it reaches.
+        storePlan(catalog, changes, 2 * reports.size() > catalog.nodes().size() ? states.expiredNodeIds() : Set.of());
     }
 
-    private void storePlan(Catalog catalog, NodeStates states) {
-        List<SourceDefinition> changes = new MovePlanner(catalog, states, weights::getWeight).planRound();
-        List<Integer> unusedNodeIds = states.lostNodeIds().stream()
+    private void storePlan(Catalog catalog, List<SourceDefinition> changes, Set<Integer> expiredNodeIds) {
+        List<Integer> unusedNodeIds = expiredNodeIds.stream()
                 .filter(nodeId -> !catalog.sources().isEmpty()
                         && catalog.sources().values().stream()
                                 .noneMatch(source ->
@@ -111,7 +129,8 @@ public final class Balancer implements MessageReceiver, AutoCloseable {
             return;
         }
         catalogs.update(editor -> {
-            if (editor.getCatalog().version() == catalog.version()) {
+            if (editor.getCatalog().sources().equals(catalog.sources())
+                    && editor.getCatalog().nodes().equals(catalog.nodes())) {
                 changes.forEach(source -> LOGGER.info("Placing source {}: {}", source.name(), source.placement()));
                 changes.forEach(editor::putSource);
                 unusedNodeIds.forEach(

@@ -1,51 +1,40 @@
 package io.livemirror.cluster.placement;
 
-import io.livemirror.cluster.source.SourceHost;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.livemirror.cluster.source.ReplicaStatus;
+import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.storage.SourceStore;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * What a node tells the balancer.
- *
- * @param ready whether every replica that {@code catalogVersion} places on the node has caught up
- */
-public record LoadReport(long catalogVersion, boolean ready, List<SourceLoad> sources) {
+/** What a node tells the balancer. */
+public record LoadReport(List<SourceLoad> sources, List<ReplicaStatus> replicas) {
     /** A source that the node serves. The balancer derives its rate from the growth of {@code savedSequence}. */
     public record SourceLoad(int sourceId, long savedSequence, long fileBytes) {}
 
-    private static final int SOURCE_BYTES = Integer.BYTES + 2 * Long.BYTES;
+    private static final ObjectMapper JSON = new ObjectMapper();
 
-    /** Describes the replicas of {@code host}. */
-    public static LoadReport collect(long catalogVersion, SourceHost host) {
+    /** Describes the replicas of {@code node}, on its log thread. */
+    public static LoadReport collect(SourceNode node) {
         List<SourceLoad> sources = new ArrayList<>();
-        for (SourceStatus status : host.getLocalSourceStatuses()) {
-            SourceStore store = host.findStore(status.sourceId());
+        for (SourceStatus status :
+                node.getWatermarks().getLocalStatuses(node.getLog().getNodeId())) {
+            SourceStore store = node.findStore(status.sourceId());
             if (store != null) {
                 sources.add(new SourceLoad(status.sourceId(), status.savedSequence(), store.getFileBytes()));
             }
         }
-        return new LoadReport(catalogVersion, host.isReady(), sources);
+        return new LoadReport(sources, node.getReplicaStatuses());
     }
 
-    ByteBuffer encode() {
-        ByteBuffer message = ByteBuffer.allocate(Long.BYTES + 1 + SOURCE_BYTES * sources.size());
-        message.putLong(catalogVersion).put((byte) (ready ? 1 : 0));
-        sources.forEach(source -> message.putInt(source.sourceId())
-                .putLong(source.savedSequence())
-                .putLong(source.fileBytes()));
-        return message.flip();
+    ByteBuffer encode() throws IOException {
+        return ByteBuffer.wrap(JSON.writeValueAsBytes(this));
     }
 
-    static LoadReport decode(ByteBuffer message) {
-        long catalogVersion = message.getLong();
-        boolean ready = message.get() != 0;
-        List<SourceLoad> sources = new ArrayList<>();
-        while (message.hasRemaining()) {
-            sources.add(new SourceLoad(message.getInt(), message.getLong(), message.getLong()));
-        }
-        return new LoadReport(catalogVersion, ready, sources);
+    static LoadReport decode(byte[] message) throws IOException {
+        return JSON.readValue(message, LoadReport.class);
     }
 }

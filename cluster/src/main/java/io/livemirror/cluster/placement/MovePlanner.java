@@ -29,14 +29,17 @@ final class MovePlanner {
 
     private final Catalog catalog;
     private final NodeStates nodes;
+    private final Map<Integer, SourceHealth> healths;
     private final IntToDoubleFunction sourceWeights;
     private final PlacementLoads loads;
     private final List<Integer> eligibleNodeIds;
     private final Map<Integer, Integer> arrivalCounts = new HashMap<>();
 
-    MovePlanner(Catalog catalog, NodeStates nodes, IntToDoubleFunction sourceWeights) {
+    MovePlanner(
+            Catalog catalog, NodeStates nodes, Map<Integer, SourceHealth> healths, IntToDoubleFunction sourceWeights) {
         this.catalog = catalog;
         this.nodes = nodes;
+        this.healths = healths;
         this.sourceWeights = sourceWeights;
         loads = new PlacementLoads(catalog, sourceWeights);
         eligibleNodeIds = catalog.nodes().values().stream()
@@ -45,21 +48,32 @@ final class MovePlanner {
                 .toList();
     }
 
-    /** Returns the sources whose placement changes. Balancing waits until nothing needs repair. */
+    /**
+     * Returns the sources whose placement changes. Each source is repaired by itself, and balancing waits until none needs
+     * repair. A source that has no quorum or no serving replica may wait for the operator, so no other waits for it.
+     */
     List<SourceDefinition> planRound() {
-        List<SourceDefinition> changes = new ArrayList<>();
+        List<SourceDefinition> servedSources = new ArrayList<>();
         boolean isSettled = true;
         for (SourceDefinition source : catalog.sources().values()) {
-            if (source.placement().logNodeIds().stream()
-                    .allMatch(id -> nodes.settledNodeIds().contains(id)
-                            || nodes.lostNodeIds().contains(id))) {
-                repairPlacement(source).map(source::withPlacement).ifPresent(changes::add);
-            } else {
-                isSettled = false;
+            SourceHealth health = healths.get(source.id());
+            if (health != null && health.isServed(source.placement())) {
+                servedSources.add(source);
+                isSettled &= health.isSettled(source.placement(), eligibleNodeIds);
+                source.placement().logNodeIds().stream()
+                        .filter(nodeId -> !health.readyNodeIds().contains(nodeId))
+                        .forEach(nodeId -> arrivalCounts.merge(nodeId, 1, Integer::sum));
+            }
+        }
+        List<SourceDefinition> changes = new ArrayList<>();
+        for (SourceDefinition source : catalog.sources().values()) {
+            SourceHealth health = healths.get(source.id());
+            if (health != null) {
+                repairPlacement(source, health).map(source::withPlacement).ifPresent(changes::add);
             }
         }
         if (isSettled && changes.isEmpty()) {
-            for (SourceDefinition source : catalog.sources().values()) {
+            for (SourceDefinition source : servedSources) {
                 balanceRole(source, Role.SERVING)
                         .or(() -> balanceRole(source, Role.LOG))
                         .or(() -> balanceRole(source, Role.LEADER))
@@ -70,12 +84,31 @@ final class MovePlanner {
         return changes;
     }
 
-    private Optional<Placement> repairPlacement(SourceDefinition source) {
-        return addMissingReplica(source, Role.SERVING)
+    /** Only the steps that take something from a running node wait for the source to settle. */
+    private Optional<Placement> repairPlacement(SourceDefinition source, SourceHealth health) {
+        Optional<Placement> repaired = addMissingReplica(source, Role.SERVING)
                 .or(() -> addMissingReplica(source, Role.LOG))
-                .or(() -> removeSurplusReplica(source, Role.SERVING))
+                .or(() -> removeLostReplica(source, Role.SERVING, health))
+                .or(() -> removeLostReplica(source, Role.LOG, health));
+        if (!health.isSettled(source.placement(), eligibleNodeIds)) {
+            return repaired;
+        }
+        return repaired.or(() -> removeSurplusReplica(source, Role.SERVING))
                 .or(() -> removeSurplusReplica(source, Role.LOG))
                 .or(() -> addMissingReplica(source, Role.LEADER));
+    }
+
+    /** Removes a lost node that has been replaced, or that never became a voter. */
+    private Optional<Placement> removeLostReplica(SourceDefinition source, Role role, SourceHealth health) {
+        List<Integer> holderIds = role.getNodeIds(source.placement());
+        boolean hasSurplus = holderIds.size() > loads.getTargetCount(role);
+        return holderIds.stream()
+                .filter(nodeId -> holderIds.size() > 1 && nodes.lostNodeIds().contains(nodeId))
+                .filter(nodeId -> hasSurplus || !health.voterIds().contains(nodeId))
+                .filter(nodeId ->
+                        role != Role.LOG || !source.placement().servingNodeIds().contains(nodeId))
+                .findFirst()
+                .map(nodeId -> removeReplica(source, role, nodeId));
     }
 
     private Optional<Placement> addMissingReplica(SourceDefinition source, Role role) {
@@ -91,21 +124,24 @@ final class MovePlanner {
     }
 
     private Optional<Placement> removeSurplusReplica(SourceDefinition source, Role role) {
+        List<Integer> holderIds = role.getNodeIds(source.placement());
+        return findLeavingNode(source.placement(), role, holderIds)
+                .filter(_ -> holderIds.size() > loads.getTargetCount(role))
+                .map(nodeId -> removeReplica(source, role, nodeId));
+    }
+
+    private Placement removeReplica(SourceDefinition source, Role role, int leavingId) {
         Placement placement = source.placement();
         List<Integer> holderIds = role.getNodeIds(placement);
-        if (holderIds.size() <= loads.getTargetCount(role)) {
-            return Optional.empty();
-        }
-        int leavingId = findLeavingNode(placement, role, holderIds).orElseThrow();
         loads.addLoad(leavingId, role, -sourceWeights.applyAsDouble(source.id()));
         List<Integer> remainingIds =
                 holderIds.stream().filter(nodeId -> nodeId != leavingId).toList();
         if (role == Role.LOG) {
-            return Optional.of(new Placement(
+            return new Placement(
                     placement.initialNodeIds(),
                     remainingIds,
                     placement.servingNodeIds(),
-                    placement.preferredLeaderId()));
+                    placement.preferredLeaderId());
         }
         int leaderId = remainingIds.contains(placement.preferredLeaderId())
                 ? placement.preferredLeaderId()
@@ -116,7 +152,7 @@ final class MovePlanner {
         if (leaderId != placement.preferredLeaderId()) {
             loads.addLoad(leaderId, Role.LEADER, sourceWeights.applyAsDouble(source.id()));
         }
-        return Optional.of(assignLeader(placement, remainingIds, leaderId));
+        return assignLeader(placement, remainingIds, leaderId);
     }
 
     /** Adds a replica if removing the least suitable one afterwards would spread the zones or the load better. */
@@ -155,7 +191,7 @@ final class MovePlanner {
 
     private Stream<Integer> listCandidates(Placement placement, Role role) {
         return eligibleNodeIds.stream()
-                .filter(nodeId -> nodes.settledNodeIds().contains(nodeId)
+                .filter(nodeId -> nodes.runningNodeIds().contains(nodeId)
                         && !role.getNodeIds(placement).contains(nodeId))
                 .filter(nodeId -> role == Role.LEADER
                         ? placement.servingNodeIds().contains(nodeId)

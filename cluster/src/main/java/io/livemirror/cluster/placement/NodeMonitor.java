@@ -1,7 +1,9 @@
 package io.livemirror.cluster.placement;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NodeDefinition;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -10,22 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the state of each node from its reports in consecutive rounds. */
 final class NodeMonitor {
-    /** One ready report could predate the creation of a replica that the catalog has just placed. */
-    static final int SETTLED_ROUND_COUNT = 2;
-
+    static final int RUNNING_ROUND_COUNT = 2;
     static final int WARM_ROUND_COUNT = 20;
     static final int LOST_ROUND_COUNT = 120;
+    /** The operator has already given up a node that is draining or has left the catalog. */
+    static final int ABANDONED_ROUND_COUNT = 3;
 
-    /** For how many rounds a node has been ready, serving and silent without interruption. */
-    private record RoundCounts(int ready, int serving, int silent) {
+    /** For how many rounds a node has been reporting, serving and silent without interruption. */
+    private record RoundCounts(int reporting, int serving, int silent) {
         static final RoundCounts NONE = new RoundCounts(0, 0, 0);
 
-        RoundCounts addRound(@Nullable LoadReport report, long catalogVersion) {
-            if (report == null) {
-                return new RoundCounts(0, 0, silent + 1);
-            }
-            boolean isReady = report.ready() && report.catalogVersion() == catalogVersion;
-            return new RoundCounts(isReady ? ready + 1 : 0, report.sources().isEmpty() ? 0 : serving + 1, 0);
+        RoundCounts addRound(@Nullable LoadReport report) {
+            return report == null
+                    ? new RoundCounts(0, 0, silent + 1)
+                    : new RoundCounts(reporting + 1, report.sources().isEmpty() ? 0 : serving + 1, 0);
         }
     }
 
@@ -33,15 +33,28 @@ final class NodeMonitor {
 
     /** Records the {@code reports} of one round, by node id, and returns the resulting states. */
     NodeStates addRound(Catalog catalog, Map<Integer, LoadReport> reports) {
-        roundCounts.keySet().retainAll(catalog.nodes().keySet());
-        for (int nodeId : catalog.nodes().keySet()) {
-            RoundCounts previous = roundCounts.getOrDefault(nodeId, RoundCounts.NONE);
-            roundCounts.put(nodeId, previous.addRound(reports.get(nodeId), catalog.version()));
+        Set<Integer> nodeIds = new HashSet<>(catalog.nodes().keySet());
+        catalog.sources()
+                .values()
+                .forEach(source -> nodeIds.addAll(source.placement().logNodeIds()));
+        roundCounts.keySet().retainAll(nodeIds);
+        for (int nodeId : nodeIds) {
+            roundCounts.put(
+                    nodeId, roundCounts.getOrDefault(nodeId, RoundCounts.NONE).addRound(reports.get(nodeId)));
+        }
+        Set<Integer> expiredNodeIds = selectNodes(counts -> counts.silent() >= LOST_ROUND_COUNT);
+        Set<Integer> lostNodeIds = new HashSet<>(expiredNodeIds);
+        for (int nodeId : selectNodes(counts -> counts.silent() >= ABANDONED_ROUND_COUNT)) {
+            NodeDefinition node = catalog.nodes().get(nodeId);
+            if (node == null || node.draining()) {
+                lostNodeIds.add(nodeId);
+            }
         }
         return new NodeStates(
-                selectNodes(counts -> counts.ready() >= SETTLED_ROUND_COUNT),
+                selectNodes(counts -> counts.reporting() >= RUNNING_ROUND_COUNT),
                 selectNodes(counts -> counts.serving() >= WARM_ROUND_COUNT),
-                selectNodes(counts -> counts.silent() >= LOST_ROUND_COUNT));
+                lostNodeIds,
+                expiredNodeIds);
     }
 
     /** Forgets all rounds, because another node is the balancer and the counts would have a gap. */

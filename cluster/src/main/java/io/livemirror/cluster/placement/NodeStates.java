@@ -5,8 +5,10 @@ import java.util.Set;
 /**
  * The balancer's assessment of the nodes in one round.
  *
- * @param settledNodeIds the nodes on which every replica that the catalog places there is current
+ * @param runningNodeIds the nodes that have reported in the last rounds
  * @param warmNodeIds the nodes that have served a source for long enough to have compiled their code
- * @param lostNodeIds the nodes that have been silent for so long that their replicas are replaced
+ * @param lostNodeIds the silent nodes whose replicas are replaced
+ * @param expiredNodeIds the nodes that have been silent for so long that they can leave the catalog
  */
-record NodeStates(Set<Integer> settledNodeIds, Set<Integer> warmNodeIds, Set<Integer> lostNodeIds) {}
+record NodeStates(
+        Set<Integer> runningNodeIds, Set<Integer> warmNodeIds, Set<Integer> lostNodeIds, Set<Integer> expiredNodeIds) {}

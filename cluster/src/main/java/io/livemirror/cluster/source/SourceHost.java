@@ -9,13 +9,11 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.execution.scheduler.ThreadPriority;
 import io.livemirror.log.loop.BatchingPool;
 import io.livemirror.log.loop.EventLoop;
-import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
-import io.livemirror.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -36,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -174,63 +173,9 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         return Duration.ofNanos(call(() -> node.getLog().getStallNanos()));
     }
 
-    /**
-     * Makes this node the only voter and the leader of a source that has lost its quorum for good. The other members
-     * then rejoin from it. Saved transactions that only unreachable members hold are lost.
-     */
-    public void recoverSource(int sourceId) {
-        CompletableFuture<Boolean> result = call(() -> {
-            RaftGroup group = node.findGroup(sourceId);
-            return group != null && group.isMember()
-                    ? group.getRecovery().forceLeadership()
-                    : CompletableFuture.completedFuture(false);
-        });
-        if (!waitForResult(result)) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "node %d cannot recover sourceId=%d: it is no member, or a reachable member has a leader or a longer log"
-                            .formatted(node.getNodeId(), sourceId));
-        }
-    }
-
-    /** Restarts a source whose logs are lost from its newest checkpoint. The transactions after that must be sent again. */
-    public void restoreSource(int sourceId) {
-        StoredCheckpoint checkpoint = findNewestCheckpoint(sourceId);
-        if (!isCaughtUp(sourceId)) {
-            recoverSource(sourceId);
-            long deadlineNanos = System.nanoTime() + CALL_TIMEOUT.toNanos();
-            while (!isCaughtUp(sourceId) && System.nanoTime() - deadlineNanos < 0) {
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-            }
-        }
-        if (!call(() -> node.restoreSource(sourceId, checkpoint))) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the log of sourceId=%d is not behind checkpoint=%s, so restoring that would only lose transactions"
-                            .formatted(sourceId, checkpoint.name()));
-        }
-    }
-
-    private boolean isCaughtUp(int sourceId) {
-        return call(() -> {
-            RaftGroup group = node.findGroup(sourceId);
-            return group != null && group.isCaughtUp();
-        });
-    }
-
-    private StoredCheckpoint findNewestCheckpoint(int sourceId) {
-        try {
-            StoredCheckpoint checkpoint = node.getReplayEnvironment().storage().findNewestCheckpoint(sourceId);
-            if (checkpoint == null) {
-                throw new LivemirrorException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "sourceId=%d has no checkpoint that records its log position".formatted(sourceId));
-            }
-            return checkpoint;
-        } catch (IOException e) {
-            throw new LivemirrorException(
-                    SqlState.IO_ERROR, "cannot list the checkpoints of sourceId=%d: %s".formatted(sourceId, e), e);
-        }
+    /** Runs {@code operation} on the log thread, and returns its result. */
+    public <T> T callNode(Function<SourceNode, T> operation) {
+        return call(() -> operation.apply(node));
     }
 
     /** Transfers this node's leaderships, and returns when it has none or after 2 s. It still answers queries. */

@@ -5,9 +5,6 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
-import io.livemirror.cluster.source.entry.SourceEntryCodec;
-import io.livemirror.cluster.source.entry.SourceSnapshot;
-import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.ingest.IngestEnvironment;
 import io.livemirror.cluster.source.ingest.SenderStream;
@@ -23,8 +20,8 @@ import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
-import io.livemirror.storage.StoredCheckpoint;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +30,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +57,8 @@ public final class SourceNode implements IngestService, ServingStores {
     private final int firstNewSourceId;
 
     private Catalog catalog;
+    private long heldHorizonMicros;
+    private long horizonReleaseMicros = Long.MIN_VALUE;
     private boolean closed;
     private @Nullable Exception replayFailure;
 
@@ -151,7 +152,8 @@ public final class SourceNode implements IngestService, ServingStores {
     }
 
     public boolean isReady() {
-        return replicas.values().stream().allMatch(SourceReplica::isReady);
+        return !catalog.identity().restorePending()
+                && replicas.values().stream().allMatch(SourceReplica::isReady);
     }
 
     /** Returns whether this node leads a source that another member could lead. */
@@ -179,28 +181,41 @@ public final class SourceNode implements IngestService, ServingStores {
         return replica == null ? null : replica.getGroup();
     }
 
-    /**
-     * Replaces the log of a source with {@code checkpoint}. Returns false, and changes nothing, unless this member has
-     * caught up with a log that ends before the checkpoint.
-     */
-    public boolean restoreSource(int sourceId, StoredCheckpoint checkpoint) {
-        RaftGroup group = findGroup(sourceId);
-        if (group == null || !group.isCaughtUp()) {
-            return false;
+    public List<ReplicaStatus> getReplicaStatuses() {
+        return replicas.values().stream().map(SourceReplica::getStatus).toList();
+    }
+
+    public List<MemberReport> describeLogs() {
+        return replicas.entrySet().stream()
+                .map(entry -> entry.getValue().getRecovery().describeLog(stores.containsKey(entry.getKey())))
+                .toList();
+    }
+
+    /** Returns false if this node has no member of the source's group. */
+    public boolean applyRecoveryOrder(RecoveryOrder order) {
+        SourceReplica replica = replicas.get(order.sourceId());
+        if (replica != null) {
+            replica.getRecovery().applyOrder(order);
         }
-        SourceState cut =
-                SourceEntryCodec.decodeSnapshot(checkpoint.logPosition()).state();
-        SourceState logged =
-                SourceSnapshot.computeState(group.getLog(), group.getLog().getLastIndex());
-        if (logged.progress().watermarkMicros() >= cut.progress().watermarkMicros()) {
-            return false;
-        }
-        // An upload term is the index of an entry, and the names of objects must stay unique.
-        group.getRecovery()
-                .restartFromSnapshot(
-                        checkpoint.highestUploadTerm(),
-                        SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cut, checkpoint.name())));
-        return true;
+        return replica != null;
+    }
+
+    /** Describes the checkpoints of the sources that this node leads. */
+    public List<CheckpointReport> describeCheckpoints() {
+        return replicas.values().stream()
+                .flatMap(replica -> Stream.ofNullable(replica.getRecovery().describeCheckpoint()))
+                .toList();
+    }
+
+    /** Stops the replicas' horizons for {@code duration}, so that their next checkpoints share a snapshot timestamp. */
+    public void holdHorizon(Duration duration) {
+        heldHorizonMicros = getHorizonMicros();
+        horizonReleaseMicros = clock.getMicros() + TimeUnit.MICROSECONDS.convert(duration);
+    }
+
+    long getHorizonMicros() {
+        long horizonMicros = exchange.getHorizonMicros();
+        return clock.getMicros() < horizonReleaseMicros ? Math.min(heldHorizonMicros, horizonMicros) : horizonMicros;
     }
 
     /** Returns the latest failure of a replay or a restore that was not an I/O error. */

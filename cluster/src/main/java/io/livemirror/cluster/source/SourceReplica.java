@@ -25,7 +25,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +49,7 @@ final class SourceReplica {
     private final RaftGroup group;
     private final CommittedLog committed;
     private final IngestCoordinator ingest;
+    private final ReplicaRecovery recovery;
     private SourceDefinition definition;
     private @Nullable LogTail tail;
     private @Nullable ReplaySession session;
@@ -65,6 +65,7 @@ final class SourceReplica {
         group = log.openGroup(definition.id(), createTarget(definition.placement()), isNew);
         committed = new CommittedLog(group);
         ingest = new IngestCoordinator(group, node.getClock());
+        recovery = new ReplicaRecovery(node, group, committed);
         group.setListener(this::process);
     }
 
@@ -81,16 +82,42 @@ final class SourceReplica {
         ingest.attach(stream, committed.getState());
     }
 
-    /** Returns whether the voters are those of the placement, and this member counts in quorums and serves if it should. */
+    ReplicaRecovery getRecovery() {
+        return recovery;
+    }
+
+    /**
+     * Returns whether this member counts in quorums and serves if it should, and the group has its voters. It does not wait
+     * for a fourth member, which a move adds for a while.
+     */
     boolean isReady() {
         List<Integer> memberIds = definition.placement().logNodeIds();
+        List<Integer> voterIds = group.getLog().getVoterIds();
         return !memberIds.contains(node.getNodeId())
-                || (group.isCaughtUp()
-                        // Before its first sync, a power loss would make this member a second empty disk.
-                        && group.getLog().hasDurableEntry()
-                        && Set.copyOf(memberIds)
-                                .equals(Set.copyOf(group.getLog().getVoterIds()))
-                        && (!isAssignedToServe() || (publishedStore != null && keepingUp)));
+                || (isVoting()
+                        && memberIds.containsAll(voterIds)
+                        && voterIds.size()
+                                >= Math.min(memberIds.size(), node.getCatalog().getLogReplicaCount())
+                        && (!isAssignedToServe() || isServing()));
+    }
+
+    ReplicaStatus getStatus() {
+        return new ReplicaStatus(
+                definition.id(),
+                isVoting(),
+                isServing(),
+                group.hasQuorum() ? group.getLog().getVoterIds() : List.of());
+    }
+
+    private boolean isVoting() {
+        // Before its first sync, a power loss would make this member a second empty disk.
+        return group.isCaughtUp()
+                && group.getLog().hasDurableEntry()
+                && group.getLog().getVoterIds().contains(node.getNodeId());
+    }
+
+    private boolean isServing() {
+        return publishedStore != null && keepingUp;
     }
 
     /** Stops serving, and then runs {@code continuation} on a thread that may block. */
@@ -116,7 +143,7 @@ final class SourceReplica {
         long savedIndex = group.getCommitIndex();
         long backlogBytes = 0;
         if (session != null) {
-            session.process(tail, node.getExchange().getHorizonMicros());
+            session.process(tail, node.getHorizonMicros());
             publishStore(session.findCurrentStore());
             backlogBytes = session.getBacklogBytes();
             // Acknowledging after replay lets a sender read its own writes, and bounds the backlog by its window.
@@ -265,7 +292,7 @@ final class SourceReplica {
                 committed.getState().catalogVersion(),
                 ingest.hasSender(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
-                error);
+                error == null ? recovery.findError() : error);
     }
 
     private static TargetMembership createTarget(Placement placement) {

@@ -9,8 +9,10 @@ import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.PlacementLoads;
 import io.livemirror.cluster.catalog.PlacementLoads.Role;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ class MovePlannerTest {
     private Catalog catalog = Catalog.createInitial("test");
     private final Set<Integer> lostNodeIds = new HashSet<>();
     private final Set<Integer> coldNodeIds = new HashSet<>();
+    private final Set<Integer> quorumlessSourceIds = new HashSet<>();
     private IntToDoubleFunction weights = _ -> 1;
 
     @Test
@@ -87,6 +90,19 @@ class MovePlannerTest {
         lostNodeIds.add(2);
         converge();
         assertThat(listLoads(Role.LOG)).containsExactly(0.0, 0.0, 20.0, 20.0, 20.0);
+    }
+
+    @Test
+    void sourceWithoutAQuorumStaysAndDelaysNoOther() {
+        addNodes(1, 3, 1);
+        addSources(6);
+        addNodes(4, 4, 1);
+        quorumlessSourceIds.add(catalog.sources().firstKey());
+        lostNodeIds.add(3);
+
+        converge();
+
+        assertThat(listLoads(Role.LOG)).containsExactly(6.0, 6.0, 1.0, 5.0);
     }
 
     @Test
@@ -161,7 +177,17 @@ class MovePlannerTest {
     private List<SourceDefinition> planRound(Set<Integer> settledNodeIds) {
         Set<Integer> warmNodeIds = new HashSet<>(settledNodeIds);
         warmNodeIds.removeAll(coldNodeIds);
-        return new MovePlanner(catalog, new NodeStates(settledNodeIds, warmNodeIds, lostNodeIds), weights).planRound();
+        Map<Integer, SourceHealth> healths = new HashMap<>();
+        catalog.sources()
+                .forEach((id, source) ->
+                        healths.put(id, new SourceHealth(source.placement().logNodeIds(), settledNodeIds)));
+        healths.keySet().removeAll(quorumlessSourceIds);
+        return new MovePlanner(
+                        catalog,
+                        new NodeStates(settledNodeIds, warmNodeIds, lostNodeIds, lostNodeIds),
+                        healths,
+                        weights)
+                .planRound();
     }
 
     private <T> long countDistinct(Function<Placement, T> property) {

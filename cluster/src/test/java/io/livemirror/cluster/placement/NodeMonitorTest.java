@@ -12,9 +12,8 @@ import org.junit.jupiter.api.Test;
 class NodeMonitorTest {
     private final Catalog catalog = createCatalog();
     private final NodeMonitor monitor = new NodeMonitor();
-    private final LoadReport emptyReport = new LoadReport(catalog.version(), true, List.of());
-    private final LoadReport servingReport =
-            new LoadReport(catalog.version(), true, List.of(new LoadReport.SourceLoad(1, 0, 0)));
+    private final LoadReport emptyReport = new LoadReport(List.of(), List.of());
+    private final LoadReport servingReport = new LoadReport(List.of(new LoadReport.SourceLoad(1, 0, 0)), List.of());
 
     @Test
     void nodeIsWarmAfterServingWithoutInterruption() {
@@ -28,17 +27,6 @@ class NodeMonitorTest {
         assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT - 1, Map.of(1, servingReport))
                         .warmNodeIds())
                 .isEmpty();
-    }
-
-    @Test
-    void nodeIsSettledOnlyByReportsOfTheCurrentCatalog() {
-        LoadReport outdatedReport = new LoadReport(catalog.version() - 1, true, List.of());
-        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, outdatedReport))
-                        .settledNodeIds())
-                .isEmpty();
-        assertThat(addRounds(NodeMonitor.SETTLED_ROUND_COUNT, Map.of(1, emptyReport))
-                        .settledNodeIds())
-                .containsExactly(1);
     }
 
     @Test

@@ -19,7 +19,6 @@ final class Ballot {
     private final Set<Integer> grantedIds = new HashSet<>();
     private int confirmedCount;
     private int blankCount;
-    private boolean refused;
 
     /**
      * Starts a round.
@@ -39,7 +38,6 @@ final class Ballot {
     }
 
     void addVote(int nodeId, boolean granted, boolean confirmed, boolean blank) {
-        refused |= !granted;
         if (granted && grantedIds.add(nodeId) && voterIds.contains(nodeId)) {
             confirmedCount += confirmed ? 1 : 0;
             // A confirmed member has lost nothing: it is blank only because nothing has reached it yet.
@@ -52,10 +50,6 @@ final class Ballot {
         if (!voterIds.contains(nodeId)) {
             grantedIds.add(nodeId);
         }
-    }
-
-    boolean isRefused() {
-        return refused;
     }
 
     /** Returns whether the candidate, whose log is empty unless {@code hasEntries}, has won. */

@@ -1,7 +1,6 @@
 package io.livemirror.log.raft;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A member's election timer, its campaigns with PreVote, and its votes. */
@@ -16,7 +15,6 @@ final class Elections {
     private long leaderContactNanos;
     private boolean yieldedToCandidate;
     private int supportedCandidateId;
-    private @Nullable CompletableFuture<Boolean> forcedElection;
 
     Elections(RaftGroup group, ReplicatedLog node, GroupLog log) {
         this.group = group;
@@ -32,7 +30,6 @@ final class Elections {
         supportedCandidateId = 0;
         leaderContactNanos = node.getNowNanos();
         setDeadline(leaderTimeoutNanos + computeStaggerNanos());
-        completeForcedElection(false);
     }
 
     /** Campaigns without waiting for the election timeout, because no leader exists. */
@@ -75,30 +72,7 @@ final class Elections {
             return;
         }
         group.forgetLeader();
-        if (forcedElection == null) {
-            startRound(true);
-        } else if (ballot == null && group.isMember()) {
-            // A response had a higher term, which ended the round.
-            startForcedRound();
-        } else if (ballot == null || ballot.isRefused()) {
-            completeForcedElection(false);
-        } else {
-            ballot = null;
-            completeForcedElection(true);
-            group.getRecovery().leadNextEpoch();
-        }
-    }
-
-    /** See {@link GroupRecovery#forceLeadership}. */
-    void forceElection(CompletableFuture<Boolean> result) {
-        completeForcedElection(false);
-        forcedElection = result;
-        startForcedRound();
-    }
-
-    private void startForcedRound() {
         startRound(true);
-        setDeadline(3 * timeoutNanos);
     }
 
     void startRound(boolean preVote) {
@@ -108,7 +82,7 @@ final class Elections {
             return;
         }
         // Responses to an earlier PreVote request stay valid while the term is the same, however slow the network is.
-        Ballot round = preVote && ballot != null && ballot.preVote && forcedElection == null
+        Ballot round = preVote && ballot != null && ballot.preVote
                 ? ballot
                 : new Ballot(
                         node.getRandom().nextLong(),
@@ -136,7 +110,7 @@ final class Elections {
         boolean blank = log.isBlank();
         if (request.preVote()) {
             granted &= request.term() >= log.getTerm() && !hasLiveLeader();
-            if (granted && !yieldedToCandidate && forcedElection == null) {
+            if (granted && !yieldedToCandidate) {
                 // Only once, or a candidate that cannot hear responses would stop everyone else from campaigning.
                 yieldedToCandidate = true;
                 setDeadline(timeoutNanos / 4 + computeStaggerNanos());
@@ -175,14 +149,15 @@ final class Elections {
     }
 
     private void checkResult(Ballot round) {
-        if (!log.getVoterIds().contains(node.getNodeId()) || !round.isWon(log.getLastIndex() > 0)) {
+        if (!log.getVoterIds().contains(node.getNodeId())
+                || !round.isWon(log.getLastIndex() > 0)
+                || !group.mayWinElection()) {
             return;
         }
         if (round.preVote) {
             startRound(false);
         } else {
             ballot = null;
-            completeForcedElection(true);
             group.becomeLeader(log.getVoterIds());
         }
     }
@@ -202,12 +177,5 @@ final class Elections {
     private void setDeadline(long delayNanos) {
         deadlineNanos = node.getNowNanos() + delayNanos;
         node.requestDeadline(deadlineNanos);
-    }
-
-    private void completeForcedElection(boolean won) {
-        if (forcedElection != null) {
-            forcedElection.complete(won);
-            forcedElection = null;
-        }
     }
 }

@@ -1,7 +1,6 @@
 package io.livemirror.log.raft;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The operator's commands that give up entries of a group. Each starts an <em>epoch</em>, which the high bits of a term
@@ -25,37 +24,34 @@ public final class GroupRecovery {
         return term >>> EPOCH_SHIFT << EPOCH_SHIFT;
     }
 
-    /**
-     * Makes this member the leader after the loss of a quorum. Entries that only the unreachable members hold are lost.
-     * The result is false if a reachable member has a leader or a longer log.
-     */
-    public CompletableFuture<Boolean> forceLeadership() {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        if (group.getLeaderId() != 0 && !group.isLeader()) {
-            result.complete(false);
-        } else {
-            group.resign();
-            elections.forceElection(result);
-        }
-        return result;
+    public static int computeEpoch(long term) {
+        return (int) (term >>> EPOCH_SHIFT);
     }
 
-    /** After the loss of all copies of the log, leads from a snapshot at an index above {@code usedIndex}. */
-    public void restartFromSnapshot(long usedIndex, byte[] snapshotData) {
+    /** Campaigns without waiting for the election timeout, because the election guard has a new result. */
+    public void retryElection() {
+        if (group.getLeaderId() == 0) {
+            elections.scheduleCampaign();
+        }
+    }
+
+    /** Leads {@code epoch}, which no member may have used, with this log. Entries that only others hold are lost. */
+    public void leadEpoch(int epoch) {
+        enterEpoch(epoch);
+        group.becomeLeader(voterIds);
+    }
+
+    /** Like {@link #leadEpoch}, but replaces the log with a snapshot at an index above {@code usedIndex}. */
+    public void restartFromSnapshot(int epoch, long usedIndex, byte[] snapshotData) {
         GroupLog log = group.getLog();
-        group.resign();
-        elections.discardBallot();
-        enterNextEpoch();
+        enterEpoch(epoch);
         log.install(new Snapshot(Math.max(usedIndex, log.getLastIndex()) + 1, log.getTerm(), voterIds, snapshotData));
         group.becomeLeader(voterIds);
     }
 
-    void leadNextEpoch() {
-        enterNextEpoch();
-        group.becomeLeader(voterIds);
-    }
-
-    private void enterNextEpoch() {
-        group.getLog().setTerm(computeEpochTerm(group.getTerm()) + (1L << EPOCH_SHIFT), true);
+    private void enterEpoch(int epoch) {
+        group.resign();
+        elections.discardBallot();
+        group.getLog().setTerm((long) epoch << EPOCH_SHIFT, true);
     }
 }

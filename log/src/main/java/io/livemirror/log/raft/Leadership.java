@@ -50,6 +50,13 @@ final class Leadership {
         return transfer.getNotifiedSuccessorId();
     }
 
+    boolean hasQuorum() {
+        long followerCount = followers.stream()
+                .filter(follower -> isVoter(follower) && follower.responsive && follower.hasFlag(MemberFlags.CONFIRMED))
+                .count();
+        return 1 + followerCount >= computeMajority();
+    }
+
     boolean hasBackpressure() {
         int fullCount = 0;
         for (FollowerProgress follower : followers) {

@@ -3,6 +3,7 @@ package io.livemirror.log.raft;
 import io.livemirror.log.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class RaftGroup {
     private final List<Runnable> deferredSends = new ArrayList<>();
     private TargetMembership target;
     private Runnable listener = () -> {};
+    private BooleanSupplier electionGuard = () -> true;
     private @Nullable Leadership leadership;
     private @Nullable Following following;
     private boolean leaderKnown;
@@ -50,6 +52,11 @@ public final class RaftGroup {
     /** Sets the application's callback, which runs after any change and at least once per heartbeat interval. */
     public void setListener(Runnable newListener) {
         listener = newListener;
+    }
+
+    /** Sets the application's check that this log is not known to be old. An unconfirmed member wins only if it passes. */
+    public void setElectionGuard(BooleanSupplier guard) {
+        electionGuard = guard;
     }
 
     public void setTarget(TargetMembership newTarget) {
@@ -124,6 +131,11 @@ public final class RaftGroup {
 
     public boolean isLeader() {
         return leadership != null;
+    }
+
+    /** Returns whether this member leads, and a majority of the voters is confirmed and responds. */
+    public boolean hasQuorum() {
+        return leadership != null && leadership.hasQuorum();
     }
 
     /** Returns whether this member counts in quorums: a restarted one does so only after a leader confirms it. */
@@ -286,6 +298,10 @@ public final class RaftGroup {
         }
         relocator.continueCopying();
         log.evictBodies(Math.min(consumedIndex, computeReplicatedIndex()), getWindowBytes());
+    }
+
+    boolean mayWinElection() {
+        return confirmed || electionGuard.getAsBoolean();
     }
 
     void markDropped() {

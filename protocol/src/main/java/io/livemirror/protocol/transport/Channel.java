@@ -14,6 +14,8 @@ public enum Channel {
     CATALOG,
     /** The balancer's requests for load reports, and the reports. */
     PLACEMENT,
+    /** The calls of recovery and backup. */
+    ADMINISTRATION,
     /** Requests to upload a cached copy of a corrupt object. */
     REPAIR
 }

@@ -6,7 +6,10 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -67,19 +70,46 @@ final class AdminCommand {
     }
 
     @Command(
-            name = "recover-source",
+            name = "recover",
+            aliases = "recover-source",
             description =
-                    "Makes the node at --server lead a source that has lost its quorum for good. Saved transactions that only the lost nodes held are lost.")
-    void recoverSource(
+                    "Restarts the sources that have lost their quorum or their logs, from the longest surviving log or else from the newest checkpoint, and says what may be lost.")
+    void recoverSources(
             @Mixin Target target,
+            @Option(names = "--dry-run", description = "Only says what the command would do.") boolean isDryRun,
+            @Option(
+                            names = "--lost-nodes",
+                            split = ",",
+                            paramLabel = "NODE_ID",
+                            showDefaultValue = Visibility.NEVER,
+                            description =
+                                    "Gives up the disks of these unreachable nodes, with any saved transactions that only they hold.")
+                    @Nullable
+                    List<Integer> lostNodeIds,
             @Option(
                             names = "--from-checkpoint",
                             description =
-                                    "Restarts a source whose logs are all lost from its newest checkpoint in the object store.")
+                                    "Also discards each log whose checkpoint the object store has lost, and continues from an older checkpoint.")
                     boolean isFromCheckpoint,
-            @Parameters(paramLabel = "SOURCE", description = "The source's name.") String sourceName)
+            @Parameters(
+                            paramLabel = "SOURCE",
+                            arity = "0..*",
+                            showDefaultValue = Visibility.NEVER,
+                            description = "The sources' names; by default all.")
+                    @Nullable
+                    List<String> sourceNames)
             throws IOException, InterruptedException {
-        target.printAction("recover-source", Map.of("source", sourceName, "from_checkpoint", isFromCheckpoint));
+        target.printAction(
+                "recover",
+                Map.of(
+                        "source_names",
+                        Objects.requireNonNullElse(sourceNames, List.of()),
+                        "lost_node_ids",
+                        Objects.requireNonNullElse(lostNodeIds, List.of()),
+                        "dry_run",
+                        isDryRun,
+                        "from_checkpoint",
+                        isFromCheckpoint));
     }
 
     /** The node that performs an action. */

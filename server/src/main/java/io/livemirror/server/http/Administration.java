@@ -4,24 +4,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.recovery.RecoveryRequest;
+import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import java.util.function.IntConsumer;
+import java.io.IOException;
+import java.util.List;
 
 /**
  * The actions of {@code livemirror admin}.
  *
- * @param sourceRecovery makes this node the only voter of the source with a given id
- * @param sourceRestoration restarts the source with a given id from its newest checkpoint
  */
-public record Administration(CatalogService catalogs, IntConsumer sourceRecovery, IntConsumer sourceRestoration) {
+public record Administration(CatalogService catalogs, SourceRecovery recovery) {
     /** A message for the operator, and whether the action has taken its full effect. */
     record Outcome(String message, boolean finished) {}
 
     private static final int MAX_SERVING_REPLICA_COUNT = 5;
 
-    Outcome performAction(String action, JsonNode request) {
+    Outcome performAction(String action, JsonNode request) throws IOException {
         return switch (action) {
             case "drain" ->
                 setDraining(
@@ -29,10 +29,7 @@ public record Administration(CatalogService catalogs, IntConsumer sourceRecovery
                         request.path("draining").asBoolean(true));
             case "serving-replicas" ->
                 setServingReplicaCount(request.path("count").asInt());
-            case "recover-source" ->
-                recoverSource(
-                        request.path("source").asText(),
-                        request.path("from_checkpoint").asBoolean());
+            case "recover" -> recoverSources(HttpResponse.JSON.treeToValue(request, RecoveryRequest.class));
             default ->
                 throw new LivemirrorException(
                         SqlState.UNDEFINED_OBJECT, "action \"%s\" does not exist".formatted(action));
@@ -81,12 +78,9 @@ public record Administration(CatalogService catalogs, IntConsumer sourceRecovery
         return new Outcome("each source will have %d serving replicas".formatted(count), false);
     }
 
-    private Outcome recoverSource(String name, boolean isFromCheckpoint) {
-        SourceDefinition source = catalogs.getCatalog().findSource(name);
-        if (source == null) {
-            throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "source \"%s\" does not exist".formatted(name));
-        }
-        (isFromCheckpoint ? sourceRestoration : sourceRecovery).accept(source.id());
-        return new Outcome("this node now leads source \"%s\"".formatted(name), true);
+    private Outcome recoverSources(RecoveryRequest request) throws IOException {
+        List<String> lines = recovery.recoverSources(request);
+        String heading = request.dryRun() ? "Nothing was changed. Without --dry-run:\n" : "";
+        return new Outcome(lines.isEmpty() ? "no source needs recovery" : heading + String.join("\n", lines), true);
     }
 }

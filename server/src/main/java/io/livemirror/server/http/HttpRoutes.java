@@ -13,6 +13,7 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
+import io.livemirror.server.cli.ErrorMessages;
 import io.livemirror.server.security.Authenticator;
 import io.livemirror.session.SqlService;
 import java.io.IOException;
@@ -92,8 +93,12 @@ public record HttpRoutes(
             throw new LivemirrorException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "role \"%s\" is not an administrator".formatted(role.name()));
         }
-        return HttpResponse.createJson(
-                HTTP_OK, administration.performAction(path.substring(ADMINISTRATION_PREFIX.length()), request));
+        try {
+            return HttpResponse.createJson(
+                    HTTP_OK, administration.performAction(path.substring(ADMINISTRATION_PREFIX.length()), request));
+        } catch (IOException e) {
+            throw new LivemirrorException(SqlState.IO_ERROR, ErrorMessages.describe(e), e);
+        }
     }
 
     private RoleDefinition authenticate(@Nullable String authorization) {

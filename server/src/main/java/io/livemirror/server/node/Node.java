@@ -12,6 +12,10 @@ import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
+import io.livemirror.cluster.recovery.PeerCalls;
+import io.livemirror.cluster.recovery.RecoveryService;
+import io.livemirror.cluster.recovery.SourceRecovery;
+import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
 import io.livemirror.connector.postgres.PostgresConnector;
@@ -148,13 +152,17 @@ final class Node {
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
-        addService(Balancer.start(
-                catalogs,
-                transport,
-                () -> LoadReport.collect(catalogs.getCatalog().version(), host)));
+        addService(Balancer.start(catalogs, transport, () -> host.callNode(LoadReport::collect)));
+        PeerCalls peerCalls = new PeerCalls(transport);
+        SourceRecovery recovery =
+                RecoveryService.start(catalogs, peerCalls, host, new StoredSnapshots(objectStore, storage));
 
         startListeners(
-                catalogs, host, sql, new NodeMetrics(catalogs, host, storage, queries, sql, config.memoryBytes()));
+                catalogs,
+                host,
+                sql,
+                recovery,
+                new NodeMetrics(catalogs, host, storage, queries, sql, config.memoryBytes()));
         // A client that is refused tries another node. One that is accepted now would wait for seconds.
         waitUntilReady(host);
         warmup.finish();
@@ -234,7 +242,8 @@ final class Node {
                 background);
     }
 
-    private void startListeners(CatalogService catalogs, SourceHost host, SqlService sql, NodeMetrics metrics)
+    private void startListeners(
+            CatalogService catalogs, SourceHost host, SqlService sql, SourceRecovery recovery, NodeMetrics metrics)
             throws IOException {
         NodeDefinition node = config.node();
         Authenticator authenticator = new Authenticator(catalogs, security != null);
@@ -254,7 +263,7 @@ final class Node {
                         () -> acceptsSql && host.isReady(),
                         metrics::scrape,
                         sql,
-                        new Administration(catalogs, host::recoverSource, host::restoreSource))));
+                        new Administration(catalogs, recovery))));
     }
 
     private static void waitUntilReady(SourceHost host) {

@@ -113,6 +113,13 @@ public final class CommittedLog {
                 : checkpoints.getLast().name();
     }
 
+    /** Returns the newest committed checkpoint, with the latest state at which it holds all the data. */
+    public SourceSnapshot describeCheckpoint() {
+        return new SourceSnapshot(
+                hasChangesAfterCheckpoint() ? SourceSnapshot.computeState(log, getCheckpointCutIndex()) : state,
+                findCheckpointName());
+    }
+
     /** Returns the entry after which replay continues from the newest checkpoint. */
     long getCheckpointCutIndex() {
         return checkpoints.isEmpty()

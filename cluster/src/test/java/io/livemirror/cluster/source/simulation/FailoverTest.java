@@ -2,10 +2,11 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.TargetMembership;
+import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,13 +204,16 @@ class FailoverTest {
         cluster.nodes.forEach(SimulatedNode::start);
         assertThat(sender.isSaving()).isFalse();
 
-        assertThat(forceLeadership(logFollower)).isFalse();
-        assertThat(forceLeadership(leader)).isTrue();
+        assertThat(new SimulatedOperator(cluster).recoverSources())
+                .singleElement()
+                .asString()
+                .contains("from the log of node 1");
         cluster.checkConvergence();
     }
 
     @Test
     void membersWithLostEntriesRejoinAForcedLeader() {
+        Collection<NodeDefinition> nodes = cluster.getCatalog().nodes().values();
         sender.generates = false;
         cluster.objectStore.failureProbability = 1;
         scheduler.runFor(Scheduler.SECOND / 2);
@@ -218,13 +222,11 @@ class FailoverTest {
         leader.process.pause();
         logFollower.process.pause();
         servingFollower.start();
-        // The lost entries are heartbeats.
-        cluster.logChecker.ignoreSource(sender.sourceId);
-        servingFollower.process.savedWatermarksAtStart.clear();
-        cluster.checksLag = false;
-
-        assertThat(forceLeadership(servingFollower)).isTrue();
         cluster.objectStore.failureProbability = 0;
+
+        assertThat(new SimulatedOperator(cluster).recoverSources(1, 3)).hasSize(1);
+        cluster.updateCatalog(editor -> nodes.forEach(editor::putNode));
+        cluster.moveSource(sender.sourceId, List.of(2, 1, 3));
         sender.generates = true;
         assertThat(sender.isSaving()).isTrue();
         leader.process.resume();
@@ -251,13 +253,6 @@ class FailoverTest {
         servingFollower.wipeDisk();
         cluster.nodes.forEach(SimulatedNode::start);
         cluster.checkConvergence();
-    }
-
-    private boolean forceLeadership(SimulatedNode node) {
-        CompletableFuture<Boolean> result =
-                node.findGroup(sender.sourceId).getRecovery().forceLeadership();
-        cluster.waitUntil("the forced election ends", result::isDone);
-        return result.join();
     }
 
     private long measureMaximumLagMillis() {

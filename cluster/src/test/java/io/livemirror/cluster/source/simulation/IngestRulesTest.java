@@ -236,7 +236,8 @@ class IngestRulesTest {
 
         assertThat(stream.error).hasMessageContaining("has been dropped");
         assertThat(cluster.nodes).allMatch(node -> node.findGroup(sourceId) == null);
-        assertThat(cluster.objectStore.reliableStore.list("")).allMatch(key -> key.startsWith("catalog/"));
+        assertThat(cluster.objectStore.reliableStore.list(""))
+                .allMatch(key -> key.startsWith("catalog/") || key.startsWith("owner/"));
     }
 
     private SourceStore getStore() {

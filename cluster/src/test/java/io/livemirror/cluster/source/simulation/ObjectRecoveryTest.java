@@ -3,7 +3,6 @@ package io.livemirror.cluster.source.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.storage.SourceStore;
-import io.livemirror.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -13,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Recovery from corrupt data files, and from the loss of all logs. Node 1 leads, and node 2 also serves. */
+/** Recovery from corrupt data files. Node 1 leads, and node 2 also serves. */
 class ObjectRecoveryTest {
     private final SimulatedCluster cluster = new SimulatedCluster(4, 3);
     private final Scheduler scheduler = cluster.scheduler;
@@ -96,33 +95,6 @@ class ObjectRecoveryTest {
 
         assertThat(sender.isSaving()).isTrue();
         assertThat(findCorruption(first)).contains("a checkpoint has since dropped its rows");
-    }
-
-    @Test
-    void sourceWithoutLogsContinuesFromItsCheckpoint() throws IOException {
-        StoredCheckpoint newest = first.process.engine.findNewestCheckpoint(sender.sourceId);
-        assertThat(first.process.sourceNode.restoreSource(sender.sourceId, newest))
-                .isFalse();
-        sender.stop();
-        sender.forgetAcknowledgements();
-        cluster.logChecker.ignoreSource(sender.sourceId);
-        cluster.checksLag = false;
-        cluster.nodes.forEach(SimulatedNode::kill);
-        cluster.nodes.forEach(SimulatedNode::wipeDisk);
-        cluster.nodes.forEach(SimulatedNode::start);
-        // The empty source runs for several checkpoint intervals, and must not replace the objects of the lost one.
-        List<String> keys = cluster.objectStore.list("sources/");
-        scheduler.runFor(10 * Scheduler.SECOND);
-        assertThat(cluster.objectStore.list("sources/")).isEqualTo(keys);
-
-        StoredCheckpoint checkpoint = second.process.engine.findNewestCheckpoint(sender.sourceId);
-        assertThat(second.process.sourceNode.restoreSource(sender.sourceId, checkpoint))
-                .isTrue();
-        sender.reconnect();
-
-        assertThat(sender.isSaving()).isTrue();
-        assertThat(second.restoreCount).isPositive();
-        cluster.checkConvergence();
     }
 
     /** Lets the source become idle, so that its files stay, and damages their trailers. Returns their former contents. */

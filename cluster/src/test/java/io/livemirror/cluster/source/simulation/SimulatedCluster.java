@@ -47,7 +47,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     long sendIntervalNanos = 40 * Scheduler.MILLISECOND;
 
-    private final CatalogService catalogs;
+    final CatalogService catalogs;
     private final int tableId;
 
     /** Starts {@code nodeCount} nodes with one table and no source. */
@@ -186,7 +186,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     /** Returns whether all nodes are ready, and each source has a leader and the voters that its placement names. */
     boolean isRecovered() {
-        return nodes.stream().allMatch(SimulatedNode::isReady)
+        return nodes.stream().allMatch(node -> node.isLost || node.isReady())
                 && getCatalog().sources().values().stream().allMatch(source -> {
                     SimulatedNode leader = findLeader(source.id());
                     List<Integer> memberIds = source.placement().logNodeIds();
@@ -231,6 +231,7 @@ final class SimulatedCluster implements AutoCloseable {
         waitUntil(
                 "the logs are truncated",
                 () -> nodes.stream()
+                        .filter(node -> !node.isLost)
                         .allMatch(node -> node.process != null
                                 && node.process.sourceNode.getLog().getLiveBytes()
                                         <= options.log().budgetBytes() / 2));

@@ -24,6 +24,8 @@ final class SimulatedNode implements Clock {
     /** Null while the node is down. */
     SimulatedProcess process;
 
+    /** Whether the machine is gone for good. */
+    boolean isLost;
     /** Whether a fault has been injected that may stop the process. */
     boolean expectsFatalError;
 
@@ -48,7 +50,7 @@ final class SimulatedNode implements Clock {
     }
 
     void start() {
-        if (process == null) {
+        if (process == null && !isLost) {
             cluster.scheduler.trace(() -> "nodeId=%d starts".formatted(id));
             cluster.checksLag &= wallOffsetMicros == 0;
             try {

@@ -2,6 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.cluster.catalog.CatalogExchange;
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.placement.Balancer;
+import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.wal.WalEnvironment;
@@ -30,6 +32,7 @@ import java.util.function.LongSupplier;
 /** One run of a node: the production {@link SourceNode} and storage engine on simulated threads. */
 final class SimulatedProcess {
     final SourceNode sourceNode;
+    final Balancer balancer;
     final List<SnapshotPin> openPins = new ArrayList<>();
     final Map<Integer, Long> savedWatermarksAtStart = new HashMap<>();
 
@@ -84,6 +87,7 @@ final class SimulatedProcess {
                 createExecutor(() -> node.maximumReplayNanos),
                 createExecutor(() -> node.maximumReplayNanos),
                 backgroundExecutor);
+        balancer = new Balancer(catalogs, transport, () -> LoadReport.collect(sourceNode), this::submitLogTask);
         scheduleCycle(0);
     }
 

@@ -6,6 +6,9 @@ import java.util.List;
 public final class Simulation {
     private static final List<Integer> NODE_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5);
 
+    private static final double NODE_TURNOVER_PROBABILITY =
+            Double.parseDouble(System.getProperty("simulation.turnoverProbability", "0.15"));
+
     private Simulation() {}
 
     /** What a run did, which shows that it tested something and that it is reproducible. */
@@ -51,6 +54,12 @@ public final class Simulation {
             FaultInjector faults = new FaultInjector(cluster);
             scheduler.runFor(12 * Scheduler.SECOND);
             faults.stop();
+            if (scheduler.drawChance(NODE_TURNOVER_PROBABILITY)) {
+                cluster.waitUntil("the cluster recovers", cluster::isRecovered);
+                NodeTurnover turnover = new NodeTurnover(cluster);
+                turnover.injectChanges();
+                turnover.waitUntilRepaired();
+            }
             cluster.checkConvergence();
             return new Summary(
                     scheduler.getEventCount(),

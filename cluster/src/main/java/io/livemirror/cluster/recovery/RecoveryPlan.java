@@ -1,0 +1,164 @@
+package io.livemirror.cluster.recovery;
+
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.MemberReport;
+import io.livemirror.cluster.source.RecoveryOrder;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.storage.object.ObjectName;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one source continues.
+ *
+ * @param reports those of the reachable members
+ * @param checkpoint the snapshot that replaces the logs, or null to continue the longest log
+ */
+record RecoveryPlan(
+        SourceDefinition source,
+        List<MemberReport> reports,
+        Set<Integer> reachableNodeIds,
+        @Nullable SourceSnapshot checkpoint) {
+    /** Returns null if the source needs no recovery. */
+    static @Nullable RecoveryPlan create(
+            SourceDefinition source,
+            List<MemberReport> reports,
+            Set<Integer> reachableNodeIds,
+            StoredSnapshots snapshots,
+            boolean allowsRollback)
+            throws IOException {
+        boolean hasQuorum = reports.stream().anyMatch(MemberReport::hasQuorum);
+        boolean mayRollBack = allowsRollback && reports.stream().noneMatch(MemberReport::serving);
+        if (hasQuorum && !mayRollBack) {
+            return null;
+        }
+        SourceSnapshot newest = snapshots.findNewest(source);
+        MemberReport longest = findLongestLog(reports);
+        boolean isLogUsable = longest != null && (hasQuorum || longest.reachesCheckpoint(newest));
+        String loggedName = longest == null ? null : longest.checkpointName();
+        if (loggedName != null && !snapshots.containsCheckpoint(source.id(), loggedName)) {
+            // An older checkpoint was deleted as garbage. A newer one was lost, and the operator might put it back.
+            isLogUsable &= isNewer(loggedName, newest.checkpointName()) ? !mayRollBack : hasQuorum;
+        }
+        return hasQuorum && isLogUsable
+                ? null
+                : new RecoveryPlan(source, reports, reachableNodeIds, isLogUsable ? null : newest);
+    }
+
+    /** Returns the unreachable members, if they may hold saved transactions that no reachable one has. */
+    List<Integer> listNeededNodeIds() {
+        return mayLoseTransactions()
+                ? listMemberIds().stream()
+                        .filter(nodeId -> !reachableNodeIds.contains(nodeId))
+                        .toList()
+                : List.of();
+    }
+
+    /** Places the source on its reachable members, with the longest log first; or null if none has a log. */
+    @Nullable
+    Placement findPlacement(int servingReplicaCount) {
+        MemberReport longest = findLongestLog(reports);
+        if (longest == null) {
+            return null;
+        }
+        Placement previous = source.placement();
+        List<Integer> nodeIds = Stream.of(List.of(longest.nodeId()), previous.servingNodeIds(), previous.logNodeIds())
+                .flatMap(List::stream)
+                .filter(reachableNodeIds::contains)
+                .distinct()
+                .toList();
+        return new Placement(
+                previous.initialNodeIds(),
+                nodeIds,
+                nodeIds.subList(0, Math.min(servingReplicaCount, nodeIds.size())),
+                longest.nodeId());
+    }
+
+    /** {@code unusedId} is above every epoch that this release has given to an unreachable member. */
+    RecoveryOrder createOrder(int unusedId) {
+        int epoch = Math.max(
+                unusedId,
+                1 + reports.stream().mapToInt(MemberReport::epoch).max().orElse(0));
+        return new RecoveryOrder(
+                source.id(), epoch, checkpoint == null ? null : SourceEntryCodec.encodeSnapshot(checkpoint));
+    }
+
+    String describeOutcome() {
+        String origin;
+        long sequence;
+        if (checkpoint == null) {
+            MemberReport longest = Objects.requireNonNull(findLongestLog(reports));
+            origin = "the log of node " + longest.nodeId();
+            sequence = longest.sequence();
+        } else {
+            origin = checkpoint.checkpointName() == null ? "an empty log" : "checkpoint " + checkpoint.checkpointName();
+            sequence = checkpoint.state().progress().sequence();
+        }
+        return "source \"%s\" continues from %s, at sequence %d (%s). %s"
+                .formatted(
+                        source.name(),
+                        origin,
+                        sequence,
+                        listMemberIds().stream().map(this::describeMember).collect(Collectors.joining(", ")),
+                        mayLoseTransactions()
+                                ? "Any saved transaction after that is lost: send again from sequence %d."
+                                        .formatted(sequence + 1)
+                                : "No saved transaction is lost, unless one of these disks is an old copy.");
+    }
+
+    private String describeMember(int nodeId) {
+        MemberReport report = findLog(nodeId);
+        if (report != null) {
+            return "node %d has sequence %d".formatted(nodeId, report.sequence());
+        }
+        return "node %d %s".formatted(nodeId, reachableNodeIds.contains(nodeId) ? "has no log" : "is unreachable");
+    }
+
+    /** A saved transaction is on two members, unless the group had one voter. */
+    private boolean mayLoseTransactions() {
+        MemberReport longest = findLongestLog(reports);
+        long unknownCount = listMemberIds().stream()
+                .filter(nodeId -> findLog(nodeId) == null)
+                .count();
+        return checkpoint != null
+                || longest == null
+                || unknownCount >= Math.min(2, longest.voterIds().size());
+    }
+
+    private SortedSet<Integer> listMemberIds() {
+        SortedSet<Integer> nodeIds = new TreeSet<>(source.placement().logNodeIds());
+        MemberReport longest = findLongestLog(reports);
+        if (longest != null) {
+            nodeIds.addAll(longest.voterIds());
+        }
+        return nodeIds;
+    }
+
+    private @Nullable MemberReport findLog(int nodeId) {
+        return findLongestLog(
+                reports.stream().filter(report -> report.nodeId() == nodeId).toList());
+    }
+
+    private static @Nullable MemberReport findLongestLog(List<MemberReport> reports) {
+        return reports.stream()
+                .filter(report -> report.lastIndex() > 0)
+                .max(MemberReport.LOG_ORDER)
+                .orElse(null);
+    }
+
+    private static boolean isNewer(String name, @Nullable String otherName) {
+        return otherName == null
+                || Objects.requireNonNull(ObjectName.parseName(name))
+                                .compareTo(Objects.requireNonNull(ObjectName.parseName(otherName)))
+                        > 0;
+    }
+}

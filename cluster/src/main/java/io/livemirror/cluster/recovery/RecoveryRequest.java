@@ -1,0 +1,22 @@
+package io.livemirror.cluster.recovery;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The options of {@code livemirror admin recover}.
+ *
+ * @param sourceNames the sources to consider, or none for all
+ * @param lostNodeIds the nodes whose disks the operator has given up
+ * @param fromCheckpoint whether to discard a log whose checkpoint is newer than any in the object store
+ */
+public record RecoveryRequest(
+        List<String> sourceNames, List<Integer> lostNodeIds, boolean fromCheckpoint, boolean dryRun) {
+    public static final RecoveryRequest ALL_SOURCES = new RecoveryRequest(List.of(), List.of(), false, false);
+
+    public RecoveryRequest {
+        // A JSON request can omit the lists.
+        sourceNames = Objects.requireNonNullElse(sourceNames, List.of());
+        lostNodeIds = Objects.requireNonNullElse(lostNodeIds, List.of());
+    }
+}

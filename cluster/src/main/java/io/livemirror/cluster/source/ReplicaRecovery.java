@@ -1,0 +1,177 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceProgress;
+import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.cluster.source.replay.CommittedLog;
+import io.livemirror.cluster.source.replay.ReplayEnvironment;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.raft.GroupRecovery;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.StoredCheckpoint;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member's part in recovery, on the log thread. If all members have lost data, they would agree on a log that lacks
+ * saved transactions. So a restarted member wins no election while the catalog or a checkpoint shows such a loss.
+ */
+final class ReplicaRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
+    /** A lost log may have named objects after any later index, and a backup or a cache may still have those. */
+    private static final long MAX_SKIPPED_INDEX_COUNT = 1L << 32;
+
+    private final SourceNode node;
+    private final RaftGroup group;
+    private final GroupLog log;
+    private final CommittedLog committed;
+    private @Nullable SourceSnapshot storedCheckpoint;
+    private boolean isReadingCheckpoint;
+    private long refusedLastIndex = -1;
+
+    ReplicaRecovery(SourceNode node, RaftGroup group, CommittedLog committed) {
+        this.node = node;
+        this.group = group;
+        this.committed = committed;
+        log = group.getLog();
+        group.setElectionGuard(this::mayWinElection);
+    }
+
+    @Nullable
+    String findError() {
+        return refusedLastIndex >= 0 && !group.hasJoined() && group.isMember()
+                ? "the logs of all its nodes are lost or old; run `livemirror admin recover`"
+                : null;
+    }
+
+    MemberReport describeLog(boolean isServing) {
+        committed.advance();
+        long lastIndex = log.getLastIndex();
+        SourceProgress progress = committed
+                .getState()
+                .applyRange(log, group.getCommitIndex(), lastIndex)
+                .progress();
+        return new MemberReport(
+                group.getGroupId(),
+                node.getNodeId(),
+                GroupRecovery.computeEpoch(group.getTerm()),
+                log.getEntryTerm(lastIndex),
+                lastIndex,
+                progress.sequence(),
+                progress.watermarkMicros(),
+                findLastCheckpointName(),
+                log.getVoterIds(),
+                group.isLeader(),
+                group.hasQuorum(),
+                isServing);
+    }
+
+    /** Returns null unless this member leads, and knows all that is saved. */
+    @Nullable
+    CheckpointReport describeCheckpoint() {
+        if (!group.hasQuorum() || !group.isCaughtUp()) {
+            return null;
+        }
+        committed.advance();
+        SourceState saved = committed.getState();
+        return new CheckpointReport(
+                group.getGroupId(),
+                SourceEntryCodec.encodeSnapshot(committed.describeCheckpoint()),
+                saved.progress().sequence(),
+                saved.progress().watermarkMicros(),
+                saved.finished());
+    }
+
+    /** Ignores a repeated order. */
+    void applyOrder(RecoveryOrder order) {
+        if (order.epoch() <= GroupRecovery.computeEpoch(group.getTerm())) {
+            return;
+        }
+        LOGGER.warn("Recovering sourceId={} in epoch={}; this member had {}", order.sourceId(), order.epoch(), group);
+        byte[] snapshot = order.snapshot();
+        if (snapshot == null) {
+            group.getRecovery().leadEpoch(order.epoch());
+        } else {
+            long usedIndex = Math.max(
+                    log.getLastIndex(),
+                    SourceEntryCodec.decodeSnapshot(snapshot).getUploadTerm());
+            long skippedCount =
+                    node.getReplayEnvironment().random().nextLong(MAX_SKIPPED_INDEX_COUNT / 2, MAX_SKIPPED_INDEX_COUNT);
+            group.getRecovery().restartFromSnapshot(order.epoch(), usedIndex + skippedCount, snapshot);
+        }
+    }
+
+    private @Nullable String findLastCheckpointName() {
+        for (long index = log.getLastIndex(); index > log.getSnapshot().index(); index--) {
+            if (SourceEntryCodec.findEntry(log, index) instanceof SourceEntry.Checkpoint checkpoint) {
+                return checkpoint.name();
+            }
+        }
+        return SourceEntryCodec.decodeSnapshot(log.getSnapshot().data()).checkpointName();
+    }
+
+    private boolean mayWinElection() {
+        if (log.getLastIndex() == refusedLastIndex) {
+            return false;
+        }
+        if (storedCheckpoint == null) {
+            startReadingCheckpoint();
+            return false;
+        }
+        if ((log.getLastIndex() > 0 || !hasLostMajorityOfDisks())
+                && describeLog(false).reachesCheckpoint(storedCheckpoint)) {
+            return true;
+        }
+        refusedLastIndex = log.getLastIndex();
+        LOGGER.error("sourceId={} waits, because {}", group.getGroupId(), findError());
+        return false;
+    }
+
+    private boolean hasLostMajorityOfDisks() {
+        long lostCount = log.getVoterIds().stream()
+                .filter(nodeId -> node.getCatalog().identity().hasReplacedDisk(nodeId, group.getGroupId()))
+                .count();
+        return 2 * lostCount > log.getVoterIds().size();
+    }
+
+    private void startReadingCheckpoint() {
+        if (isReadingCheckpoint) {
+            return;
+        }
+        isReadingCheckpoint = true;
+        ReplayEnvironment environment = node.getReplayEnvironment();
+        environment.restoreExecutor().execute(() -> {
+            SourceSnapshot checkpoint = tryReadCheckpoint(environment.storage());
+            environment.logExecutor().execute(() -> {
+                isReadingCheckpoint = false;
+                storedCheckpoint = checkpoint;
+                if (checkpoint != null) {
+                    group.getRecovery().retryElection();
+                }
+            });
+        });
+    }
+
+    private @Nullable SourceSnapshot tryReadCheckpoint(StorageEngine storage) {
+        try {
+            StoredCheckpoint checkpoint = storage.findNewestCheckpoint(group.getGroupId());
+            return checkpoint == null ? SourceSnapshot.EMPTY : SourceSnapshot.fromCheckpoint(checkpoint);
+        } catch (IOException e) {
+            LOGGER.debug("Cannot read the checkpoint of sourceId={}: {}", group.getGroupId(), e.toString());
+            return null;
+        } catch (LivemirrorException e) {
+            // The log does not need the position object, so damage to that must not stop the source.
+            LOGGER.warn(
+                    "Cannot compare the log of sourceId={} with its checkpoint: {}",
+                    group.getGroupId(),
+                    e.getMessage());
+            return SourceSnapshot.EMPTY;
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package io.livemirror.cluster.source;
+
+import java.util.List;
+
+/**
+ * What the balancer needs to know about one member of a source's group.
+ *
+ * @param voting whether it is a voter that has caught up
+ * @param serving whether it answers queries and its replay is up to date
+ * @param quorumVoterIds the voters if it leads and has a quorum, and otherwise none
+ */
+public record ReplicaStatus(int sourceId, boolean voting, boolean serving, List<Integer> quorumVoterIds) {}

@@ -1,0 +1,140 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.cluster.recovery.RecoveryRequest;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The loss of nodes, disks and checkpoints. Node 1 leads, and node 2 also serves. */
+class OperatorRecoveryTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(4, 3);
+    private final Scheduler scheduler = cluster.scheduler;
+    private final SimulatedSender sender = cluster.addSender();
+    private final SimulatedOperator operator = new SimulatedOperator(cluster);
+
+    @BeforeEach
+    void startSource() {
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        scheduler.runFor(7 * Scheduler.SECOND);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void healthySourceIsLeftAlone() {
+        assertThat(operator.recoverSources(List.of(1, 2), true)).isEmpty();
+        assertThat(sender.isSaving()).isTrue();
+    }
+
+    @Test
+    void longestSurvivingLogIsUsedAndAStoppedSurvivorIsNotIgnored() {
+        cluster.getNode(2).kill();
+        assertThat(sender.isSaving()).isTrue();
+        NodeTurnover turnover = new NodeTurnover(cluster);
+        turnover.loseNode(cluster.getNode(1));
+        cluster.getNode(3).kill();
+        cluster.getNode(2).start();
+        assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
+                .hasMessageContaining("--lost-nodes 1,3");
+
+        cluster.getNode(3).start();
+        assertThat(operator.recoverSources())
+                .singleElement()
+                .asString()
+                .contains("from the log of node 3", "No saved transaction is lost");
+        turnover.waitUntilRepaired();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void logOnlySurvivorServesAndGetsNewPeers() {
+        NodeTurnover turnover = new NodeTurnover(cluster);
+        turnover.loseNode(cluster.getNode(1));
+        turnover.loseNode(cluster.getNode(2));
+
+        assertThat(operator.recoverSources(1, 2))
+                .singleElement()
+                .asString()
+                .contains("from the log of node 3", "send again");
+        assertThat(sender.isSaving()).isTrue();
+        assertThat(cluster.getNode(3).process.sourceNode.findStore(sender.sourceId))
+                .isNotNull();
+        turnover.waitUntilRepaired();
+        cluster.checkConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 900})
+    void nodeThatIsLostDuringItsFirstMoveIsReplaced(int delayMillis) {
+        cluster.addSender();
+        cluster.addSender();
+        NodeTurnover turnover = new NodeTurnover(cluster);
+        SimulatedNode added = turnover.addNode();
+        cluster.waitUntil("a move starts", turnover::hasMoveInProgress);
+        scheduler.runFor(delayMillis * Scheduler.MILLISECOND);
+        turnover.loseNode(added);
+        scheduler.runFor(5 * Scheduler.SECOND);
+
+        assertThat(cluster.nodes.subList(0, 3)).allMatch(SimulatedNode::isReady);
+        turnover.waitUntilRepaired();
+        cluster.checkConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sourceWhoseDisksAreAllEmptyOrOldWaitsAndContinuesFromItsCheckpoint(boolean isEmpty) throws IOException {
+        List<SimulatedDisk> oldDisks =
+                cluster.nodes.stream().map(node -> node.disk.copy()).toList();
+        scheduler.runFor(6 * Scheduler.SECOND);
+        for (SimulatedNode node : cluster.nodes) {
+            node.kill();
+            node.disk = isEmpty ? new SimulatedDisk(scheduler.random) : oldDisks.get(node.id - 1);
+        }
+        List<String> keys = cluster.objectStore.list("sources/");
+        cluster.nodes.forEach(SimulatedNode::start);
+        scheduler.runFor(10 * Scheduler.SECOND);
+        assertThat(cluster.findLeader(sender.sourceId)).isNull();
+        assertThat(cluster.objectStore.list("sources/")).isEqualTo(keys);
+
+        assertThat(operator.recoverSources()).singleElement().asString().contains("from checkpoint");
+        assertThat(sender.isSaving()).isTrue();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void olderObjectStoreIsUsedOnlyOnRequest() throws IOException {
+        Map<String, byte[]> copy = new HashMap<>();
+        for (String key : cluster.objectStore.list("sources/")) {
+            copy.put(key, cluster.objectStore.get(key));
+        }
+        scheduler.runFor(6 * Scheduler.SECOND);
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.objectStore.list("sources/").forEach(cluster.objectStore.reliableStore::delete);
+        copy.forEach((key, content) -> cluster.objectStore.reliableStore.put(key, MemorySegment.ofArray(content)));
+        cluster.nodes.forEach(node -> node.objectCache.list("").forEach(node.objectCache::delete));
+        cluster.hasCorruptObject = true;
+        cluster.nodes.forEach(SimulatedNode::start);
+        scheduler.runFor(3 * Scheduler.SECOND);
+
+        assertThat(operator.recoverSources()).isEmpty();
+        assertThat(operator.recoverSources(List.of(), true))
+                .singleElement()
+                .asString()
+                .contains("from checkpoint");
+        assertThat(sender.isSaving()).isTrue();
+        cluster.checkConvergence();
+    }
+}

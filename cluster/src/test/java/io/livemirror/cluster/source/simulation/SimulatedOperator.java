@@ -1,0 +1,86 @@
+package io.livemirror.cluster.source.simulation;
+
+import io.livemirror.cluster.recovery.RecoveryMembers;
+import io.livemirror.cluster.recovery.RecoveryRequest;
+import io.livemirror.cluster.recovery.SourceRecovery;
+import io.livemirror.cluster.recovery.StoredSnapshots;
+import io.livemirror.cluster.source.MemberReport;
+import io.livemirror.cluster.source.RecoveryOrder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs the production recovery of sources against the simulated nodes. */
+final class SimulatedOperator implements RecoveryMembers {
+    private final SimulatedCluster cluster;
+
+    SimulatedOperator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Recovers all sources. The checkers tolerate a loss only in a source for which a dry run has announced one. */
+    List<String> recoverSources(Integer... lostNodeIds) {
+        return recoverSources(List.of(lostNodeIds), false);
+    }
+
+    List<String> recoverSources(List<Integer> lostNodeIds, boolean isFromCheckpoint) {
+        List<String> outcomes = runCommand(new RecoveryRequest(List.of(), lostNodeIds, isFromCheckpoint, true));
+        List<SimulatedSender> losingSenders = cluster.senders.stream()
+                .filter(sender -> outcomes.stream()
+                        .anyMatch(line -> line.contains("\"shard_%d\"".formatted(sender.sourceId))
+                                && line.contains("send again")))
+                .toList();
+        losingSenders.forEach(this::acceptLoss);
+        try {
+            return runCommand(new RecoveryRequest(List.of(), lostNodeIds, isFromCheckpoint, false));
+        } finally {
+            cluster.scheduler.runFor(Scheduler.SECOND);
+            losingSenders.forEach(SimulatedSender::reconnect);
+        }
+    }
+
+    @Override
+    public Map<Integer, List<MemberReport>> describeLogs() {
+        Map<Integer, List<MemberReport>> reports = new TreeMap<>();
+        listResponsiveNodes().forEach(node -> reports.put(node.id, node.process.sourceNode.describeLogs()));
+        return reports;
+    }
+
+    @Override
+    public void waitForElections() {
+        cluster.scheduler.runFor(2 * Scheduler.SECOND);
+    }
+
+    @Override
+    public boolean sendOrder(int nodeId, RecoveryOrder order) {
+        listResponsiveNodes().forEach(node -> node.process.refreshCatalog());
+        cluster.scheduler.runFor(5 * Scheduler.MILLISECOND);
+        return cluster.getNode(nodeId).process.sourceNode.applyRecoveryOrder(order);
+    }
+
+    List<String> runCommand(RecoveryRequest request) {
+        StoredSnapshots snapshots =
+                new StoredSnapshots(cluster.objectStore, listResponsiveNodes().getFirst().process.engine);
+        try {
+            return new SourceRecovery(cluster.catalogs, snapshots, this).recoverSources(request);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void acceptLoss(SimulatedSender sender) {
+        sender.stop();
+        sender.forgetAcknowledgements();
+        cluster.logChecker.ignoreSource(sender.sourceId);
+        cluster.checksLag = false;
+        listResponsiveNodes().forEach(node -> node.process.savedWatermarksAtStart.remove(sender.sourceId));
+    }
+
+    private List<SimulatedNode> listResponsiveNodes() {
+        return cluster.nodes.stream()
+                .filter(node -> node.process != null && node.process.isResponsive())
+                .toList();
+    }
+}
