@@ -55,6 +55,12 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>com.ibm.icu</groupId>
+        <artifactId>icu4j</artifactId>
+        <!-- Unicode 16, as in PostgreSQL 18 and Java 25. -->
+        <version>77.1</version>
+      </dependency>
+      <dependency>
         <groupId>com.fasterxml.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
         <version>2.23.0</version>

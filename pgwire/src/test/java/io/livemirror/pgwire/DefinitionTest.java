@@ -31,7 +31,7 @@ class DefinitionTest extends ServerTestBase {
                 Map.entry("CREATE TABLE t (id int PRIMARY KEY, id text)", "42701"),
                 Map.entry("CREATE TABLE t (id int PRIMARY KEY, _source text)", "42701"),
                 Map.entry("CREATE TABLE t (id int, PRIMARY KEY (other))", "42703"),
-                Map.entry("CREATE TABLE t (id int PRIMARY KEY, tags text[])", "0A000"),
+                Map.entry("CREATE TABLE t (id int PRIMARY KEY, location point)", "0A000"),
                 Map.entry("CREATE TABLE t (id json PRIMARY KEY)", "42704"),
                 Map.entry("CREATE TABLE other.t (id int PRIMARY KEY)", "3F000"),
                 Map.entry("CREATE TABLE system.t (id int PRIMARY KEY)", "42939"),

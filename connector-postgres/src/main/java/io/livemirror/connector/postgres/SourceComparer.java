@@ -5,6 +5,7 @@ import static io.livemirror.connector.postgres.source.SourceConnection.quoteName
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.TextHash;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -60,8 +61,11 @@ public final class SourceComparer {
                 skippedNames.add(column.name());
             } else {
                 mirrorItems.add(quoteName(column.name()));
-                sourceItems.add(
-                        quoteName(column.name()) + (type.equals(column.type().formatName()) ? "" : "::" + type));
+                sourceItems.add(quoteName(column.name())
+                        + (type.equals(column.type().formatName())
+                                        || column.type().getStoredType().kind() == TypeKind.TEXT
+                                ? ""
+                                : "::" + type));
             }
         }
         String sourceQuery =
@@ -86,8 +90,8 @@ public final class SourceComparer {
     }
 
     private void beginSnapshots(PublishedTable table, String mirrorQuery) throws SQLException {
-        source.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + table.formatRelation()
-                + " IN ACCESS SHARE MODE");
+        source.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lc_monetary TO DEFAULT; LOCK "
+                + table.formatRelation() + " IN ACCESS SHARE MODE");
         String timestamp = source.queryText("SELECT clock_timestamp()::text");
         mirror.execute(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL min_snapshot_timestamp = '%s'; SET LOCAL statement_timeout = '1min'; %s LIMIT 1; SET LOCAL statement_timeout = 0"

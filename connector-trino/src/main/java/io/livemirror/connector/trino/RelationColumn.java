@@ -24,7 +24,12 @@ public record RelationColumn(String name, String expression, int typeOid, int ty
         String trinoName = name.toLowerCase(Locale.ENGLISH);
         return type == null || TypeMapping.findTrinoType(type) == null
                 ? new RelationColumn(
-                        trinoName, SqlText.quoteIdentifier(name) + "::text", DataType.TEXT.getOid(), -1, false)
+                        trinoName,
+                        (DataType.INET.equals(type) ? "abbrev(%s)" : "%s::text")
+                                .formatted(SqlText.quoteIdentifier(name)),
+                        DataType.TEXT.getOid(),
+                        -1,
+                        false)
                 : new RelationColumn(trinoName, SqlText.quoteIdentifier(name), typeOid, typeModifier, false);
     }
 

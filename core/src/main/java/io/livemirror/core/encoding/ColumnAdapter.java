@@ -19,13 +19,15 @@ public final class ColumnAdapter {
      * @param stored the stored column, or null if the {@code rowCount} rows were written before it was added
      */
     public static EncodedColumn adaptColumn(@Nullable EncodedColumn stored, ColumnSchema schema, int rowCount) {
-        DataType type = schema.type();
+        DataType type = schema.type().getStoredType();
         if (stored != null && hasSmallerScale(stored.getType(), schema.formerScale())) {
             DataType formerType = DataType.ofNumeric(TypeNames.MAX_NUMERIC_PRECISION, schema.formerScale());
             return new ConvertedColumn(new ConvertedColumn(stored, formerType), type);
         }
         if (stored != null) {
-            return hasSameRepresentation(stored.getType(), type) ? stored : new ConvertedColumn(stored, type);
+            return hasSameRepresentation(stored.getType().getStoredType(), type)
+                    ? stored
+                    : new ConvertedColumn(stored, type);
         }
         String text = schema.defaultText();
         if (text == null) {

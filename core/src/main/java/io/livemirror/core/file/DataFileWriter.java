@@ -67,10 +67,11 @@ public final class DataFileWriter {
                     isLarge ? writeLargeBlock(ranges, directory) : writeBlock(ranges, encoder, buffer, directory));
         }
         ByteBuffer entry = FileFormat.allocateBuffer(FileFormat.COLUMN_ENTRY_SIZE);
+        DataType storedType = type.getStoredType();
         entry.putInt(columnId)
-                .putInt(type.kind().getOid())
-                .putInt(type.precision())
-                .putInt(type.scale());
+                .putInt(storedType.kind().getOid())
+                .putInt(storedType.precision())
+                .putInt(storedType.scale());
         entry.putLong(statistics.minimum()).putLong(statistics.maximum()).put((byte) (statistics.hasNulls() ? 1 : 0));
         writeExtent(serializeDictionary(encoder.getDictionary())).writeTo(entry);
         writeExtent(directory).writeTo(entry);

@@ -1,79 +1,128 @@
 package io.livemirror.core.type;
 
-import io.livemirror.core.error.LivemirrorException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Splits and joins the text of one-dimensional arrays. Elements are strings or null. */
+/** Splits and joins the text of arrays. Elements are strings or null. */
 final class ArrayText {
-    private ArrayText() {}
+    static final int MAX_DIMENSION_COUNT = 6;
+    private static final Pattern BOUNDS = Pattern.compile("(?:([-+]?\\d{1,10}):)?([-+]?\\d{1,10})]");
 
-    static List<@Nullable String> parse(String text) {
-        String trimmed = TextFormat.trimWhitespace(text);
-        if (trimmed.startsWith("[")) {
-            throw LivemirrorException.createUnsupported("an array literal with explicit bounds");
-        }
-        if (!trimmed.startsWith("{") || !trimmed.endsWith("}")) {
-            throw TextFormat.createInvalidSyntax(TypeKind.ARRAY, text);
-        }
-        String body = trimmed.substring(1, trimmed.length() - 1);
-        List<@Nullable String> elements = new ArrayList<>();
-        if (TextFormat.trimWhitespace(body).isEmpty()) {
-            return elements;
-        }
-        for (int index = 0; index <= body.length(); ) {
-            index = readElement(text, body, skipWhitespace(body, index), elements) + 1;
-        }
-        return elements;
+    private final String text;
+    private final List<@Nullable Object> elements = new ArrayList<>();
+
+    /** By nesting depth, the number of items in each pair of braces. */
+    private final Map<Integer, Integer> lengths = new HashMap<>();
+
+    private int elementDepth = -1;
+    private int index;
+
+    private ArrayText(String text) {
+        this.text = text;
     }
 
-    /** Appends the element at {@code start}, and returns the index of the comma or the end that follows it. */
-    private static int readElement(String text, String body, int start, List<@Nullable String> elements) {
-        if (body.startsWith("{", start)) {
-            throw LivemirrorException.createUnsupported("a multidimensional array");
+    static List<@Nullable Object> parse(String text) {
+        return new ArrayText(text).readArray();
+    }
+
+    private List<@Nullable Object> readArray() {
+        List<ShapedArray.Dimension> declared = new ArrayList<>();
+        while (acceptCharacter('[')) {
+            Matcher bounds = BOUNDS.matcher(text).region(index, text.length());
+            requireSyntax(bounds.lookingAt());
+            long lower = bounds.group(1) == null ? 1 : NumberText.parseInteger(DataType.INTEGER, bounds.group(1));
+            long upper = NumberText.parseInteger(DataType.INTEGER, bounds.group(2));
+            requireSyntax(upper >= lower);
+            declared.add(new ShapedArray.Dimension((int) lower, (int) (upper - lower + 1)));
+            index = bounds.end();
         }
-        boolean isQuoted = body.startsWith("\"", start);
+        requireSyntax((declared.isEmpty() || acceptCharacter('=')) && acceptCharacter('{'));
+        readItems(0);
+        skipWhitespace();
+        List<ShapedArray.Dimension> dimensions = new ArrayList<>();
+        for (int depth = 0; depth < lengths.size(); depth++) {
+            dimensions.add(new ShapedArray.Dimension(
+                    depth < declared.size() ? declared.get(depth).lowerBound() : 1, lengths.getOrDefault(depth, 0)));
+        }
+        requireSyntax(index == text.length()
+                && (declared.isEmpty() || declared.equals(dimensions))
+                && (elements.isEmpty() || elementDepth == lengths.size() - 1));
+        return ShapedArray.applyDimensions(elements, dimensions);
+    }
+
+    /** Reads from after an opening brace through the closing one. */
+    private void readItems(int depth) {
+        requireSyntax(depth < MAX_DIMENSION_COUNT);
+        int itemCount = 0;
+        for (; !acceptCharacter('}'); itemCount++) {
+            requireSyntax(itemCount == 0 || acceptCharacter(','));
+            if (acceptCharacter('{')) {
+                readItems(depth + 1);
+            } else {
+                requireSyntax(elementDepth < 0 || elementDepth == depth);
+                elementDepth = depth;
+                elements.add(readElement());
+            }
+        }
+        Integer expectedCount = lengths.put(depth, itemCount);
+        requireSyntax(expectedCount == null || expectedCount == itemCount);
+    }
+
+    private @Nullable String readElement() {
+        boolean isQuoted = acceptCharacter('"');
         boolean hasEscape = false;
         StringBuilder element = new StringBuilder();
         int significantLength = 0;
-        int index = isQuoted ? start + 1 : start;
-        while (index < body.length() && (isQuoted ? "\"" : ",\"{}").indexOf(body.charAt(index)) < 0) {
-            boolean isEscape = body.charAt(index) == '\\';
-            if (isEscape && ++index == body.length()) {
-                throw TextFormat.createInvalidSyntax(TypeKind.ARRAY, text);
-            }
-            char character = body.charAt(index++);
+        while (index < text.length() && (isQuoted ? "\"" : ",\"{}").indexOf(text.charAt(index)) < 0) {
+            boolean isEscape = text.charAt(index) == '\\';
+            requireSyntax(!isEscape || ++index < text.length());
+            char character = text.charAt(index++);
             element.append(character);
             hasEscape |= isEscape;
             significantLength =
                     isQuoted || isEscape || !TextFormat.isWhitespace(character) ? element.length() : significantLength;
         }
-        boolean isComplete = isQuoted ? index < body.length() : significantLength > 0;
-        int end = isQuoted ? skipWhitespace(body, index + 1) : index;
-        if (!isComplete || (end < body.length() && body.charAt(end) != ',')) {
-            throw TextFormat.createInvalidSyntax(TypeKind.ARRAY, text);
-        }
+        requireSyntax(isQuoted ? acceptCharacter('"') : significantLength > 0);
         String value = element.substring(0, significantLength);
-        elements.add(!isQuoted && !hasEscape && value.equalsIgnoreCase("null") ? null : value);
-        return end;
+        return !isQuoted && !hasEscape && value.equalsIgnoreCase("null") ? null : value;
     }
 
-    private static int skipWhitespace(String text, int start) {
-        int index = start;
+    private boolean acceptCharacter(char expected) {
+        skipWhitespace();
+        boolean matches = index < text.length() && text.charAt(index) == expected;
+        index += matches ? 1 : 0;
+        return matches;
+    }
+
+    private void skipWhitespace() {
         while (index < text.length() && TextFormat.isWhitespace(text.charAt(index))) {
             index++;
         }
-        return index;
+    }
+
+    private void requireSyntax(boolean isValid) {
+        if (!isValid) {
+            throw TextFormat.createInvalidSyntax(TypeKind.ARRAY, text);
+        }
     }
 
     static String format(List<?> elements) {
-        StringJoiner text = new StringJoiner(",", "{", "}");
-        for (Object element : elements) {
-            text.add(element == null ? "NULL" : quoteElement((String) element));
-        }
-        return text.toString();
+        List<ShapedArray.Dimension> dimensions = ShapedArray.getDimensions(elements);
+        String items = ShapedArray.joinElements(
+                elements, "{", "}", element -> element == null ? "NULL" : quoteElement((String) element));
+        return dimensions.stream().allMatch(dimension -> dimension.lowerBound() == 1)
+                ? items
+                : ShapedArray.formatBounds(dimensions) + "=" + items;
+    }
+
+    /** Returns whether an array's byte form that starts with {@code firstByte} is its text. No element length starts so. */
+    static boolean isTextForm(byte firstByte) {
+        return firstByte == '{' || firstByte == '[';
     }
 
     private static String quoteElement(String element) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** PostgreSQL's binary input and output of every type. Input enforces the type's modifiers. */
 public final class BinaryFormat {
     private static final byte JSONB_VERSION = 1;
+    private static final byte IPV4_FAMILY = 2;
+    private static final byte IPV6_FAMILY = 3;
     private static final int NUMERIC_NEGATIVE = 0x4000;
     private static final int NUMERIC_NAN = 0xC000;
     private static final int NUMERIC_POSITIVE_INFINITY = 0xD000;
@@ -83,6 +85,8 @@ public final class BinaryFormat {
             }
             case INTERVAL -> Interval.fromBytes(readBytes(input, Interval.BYTES), 0, Interval.BYTES);
             case UUID -> readBytes(input, 16);
+            case MONEY -> new Money(input.getLong());
+            case INET, CIDR -> readInet(type, input);
             case BYTEA -> readBytes(input, input.remaining());
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
                 TextFormat.parseObject(type, Integer.toUnsignedString(input.getInt()), ZoneOffset.UTC);
@@ -141,18 +145,42 @@ public final class BinaryFormat {
             throw createInvalid(type);
         }
         List<@Nullable Object> elements = new ArrayList<>();
-        if (dimensionCount != 0) {
-            int elementCount = input.getInt();
-            if (dimensionCount != 1 || input.getInt() != 1) {
-                throw LivemirrorException.createUnsupported(
-                        "an array with several dimensions or a lower bound other than 1");
-            }
-            for (int index = 0; index < elementCount; index++) {
-                int length = input.getInt();
-                elements.add(length == -1 ? null : parseObject(type.getElementType(), readBytes(input, length)));
-            }
+        if (dimensionCount < 0 || dimensionCount > ArrayText.MAX_DIMENSION_COUNT) {
+            throw createInvalid(type);
         }
-        return elements;
+        List<ShapedArray.Dimension> dimensions = ShapedArray.decodeDimensions(input, dimensionCount);
+        long elementCount = Math.min(dimensionCount, 1);
+        for (ShapedArray.Dimension dimension : dimensions) {
+            elementCount = Math.clamp(elementCount * dimension.length(), 0, Integer.MAX_VALUE);
+        }
+        while (elements.size() < elementCount) {
+            int length = input.getInt();
+            elements.add(length == -1 ? null : parseObject(type.getElementType(), readBytes(input, length)));
+        }
+        return ShapedArray.applyDimensions(elements, dimensions);
+    }
+
+    private static Inet readInet(DataType type, ByteBuffer input) {
+        byte family = input.get();
+        int maskLength = Byte.toUnsignedInt(input.get());
+        input.get(); // The flag for cidr is redundant.
+        int bitCount = family == IPV4_FAMILY ? Inet.IPV4_BITS : Inet.IPV6_BITS;
+        if ((family != IPV4_FAMILY && family != IPV6_FAMILY) || input.get() != bitCount / Byte.SIZE) {
+            throw createInvalid(type);
+        }
+        BigInteger address = new BigInteger(1, readBytes(input, bitCount / Byte.SIZE));
+        return InetText.parse(type.kind(), new Inet(address, bitCount, maskLength, false).formatWithMask());
+    }
+
+    private static byte[] formatInet(Inet value) {
+        int length = value.bitCount() / Byte.SIZE;
+        return ByteBuffer.allocate(Integer.BYTES + length)
+                .put(value.bitCount() == Inet.IPV4_BITS ? IPV4_FAMILY : IPV6_FAMILY)
+                .put((byte) value.maskLength())
+                .put((byte) (value.isCidr() ? 1 : 0))
+                .put((byte) length)
+                .put(value.address().setBit(value.bitCount()).toByteArray(), 1, length)
+                .array();
     }
 
     /** Returns the binary form of a row that is not null. */
@@ -170,6 +198,8 @@ public final class BinaryFormat {
                 formatInteger(Values.toLong(value), type.kind().getLength());
             case REAL -> formatInteger(Float.floatToIntBits(((Double) value).floatValue()), Float.BYTES);
             case NUMERIC -> formatNumeric((Numeric) value);
+            case MONEY -> formatInteger(((Money) value).units(), Long.BYTES);
+            case INET, CIDR -> formatInet((Inet) value);
             case DATE ->
                 formatInteger(
                         DateTimes.isInfinite((Long) value)
@@ -227,15 +257,15 @@ public final class BinaryFormat {
     }
 
     private static byte[] formatArray(DataType elementType, List<?> elements) {
-        ByteBuffer header = ByteBuffer.allocate(5 * Integer.BYTES);
-        header.putInt(elements.isEmpty() ? 0 : 1)
+        List<ShapedArray.Dimension> dimensions = ShapedArray.getDimensions(elements);
+        ByteBuffer header = ByteBuffer.allocate(3 * Integer.BYTES);
+        header.putInt(dimensions.size())
                 .putInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0)
                 .putInt(elementType.getOid());
-        if (!elements.isEmpty()) {
-            header.putInt(elements.size()).putInt(1);
-        }
+
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        output.write(header.array(), 0, header.position());
+        output.writeBytes(header.array());
+        output.writeBytes(ShapedArray.encodeDimensions(dimensions));
         for (Object element : elements) {
             Values.writeElement(output, element == null ? null : formatObject(elementType, element));
         }

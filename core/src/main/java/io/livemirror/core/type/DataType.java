@@ -3,6 +3,7 @@ package io.livemirror.core.type;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *     {@link #UNSPECIFIED}
  * @param scale the fractional digits of a numeric that has a precision, otherwise 0
  * @param elementKind the kind of an array's elements, to which the modifiers apply; otherwise null
+ * @param details the definition of an enum or opaque type, a money format or a collation; of an array, its elements'
  */
 public record DataType(
         TypeKind kind,
         int precision,
         int scale,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TypeKind elementKind) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TypeKind elementKind,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TypeDetails details) {
     public static final int UNSPECIFIED = -1;
     /** The largest numeric precision whose unscaled values fit a long. */
     public static final int MAX_LONG_PRECISION = 18;
@@ -40,6 +43,8 @@ public record DataType(
     public static final DataType BYTEA = of(TypeKind.BYTEA);
     public static final DataType JSON = of(TypeKind.JSON);
     public static final DataType JSONB = of(TypeKind.JSONB);
+    public static final DataType MONEY = of(TypeKind.MONEY);
+    public static final DataType INET = of(TypeKind.INET);
     public static final DataType VARCHAR = of(TypeKind.VARCHAR);
     public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
     public static final DataType OID = of(TypeKind.OID);
@@ -53,20 +58,22 @@ public record DataType(
     private static final int INTERVAL_ALL_FIELDS = 0x7FFF << 16;
 
     public DataType(TypeKind kind, int precision, int scale) {
-        this(kind, precision, scale, null);
+        this(kind, precision, scale, null, null);
     }
 
     public static DataType ofArray(DataType elementType) {
         if (elementType.kind == TypeKind.ARRAY) {
             throw LivemirrorException.createUnsupported("a multidimensional array");
         }
-        return new DataType(TypeKind.ARRAY, elementType.precision, elementType.scale, elementType.kind);
+        elementType.refuseIfOpaque("an array");
+        return new DataType(
+                TypeKind.ARRAY, elementType.precision, elementType.scale, elementType.kind, elementType.details);
     }
 
     /** Returns the type with PostgreSQL's {@code oid} and {@code typeModifier} (-1 for none), or null. */
     public static @Nullable DataType findByOid(int oid, int typeModifier) {
         for (TypeKind kind : TypeKind.values()) {
-            if (kind != TypeKind.ARRAY && kind.getOid() == oid) {
+            if (!kind.isGeneric() && kind.getOid() == oid) {
                 return decodeModifier(kind, typeModifier);
             }
             if (oid != 0 && kind.getArrayOid() == oid) {
@@ -111,11 +118,61 @@ public record DataType(
     /** Returns the type of this array's elements. */
     @JsonIgnore
     public DataType getElementType() {
-        return new DataType(Objects.requireNonNull(elementKind, "elementKind"), precision, scale);
+        return new DataType(Objects.requireNonNull(elementKind, "elementKind"), precision, scale, null, details);
+    }
+
+    /** Returns the kind of an array's elements, or of any other type itself. */
+    @JsonIgnore
+    public TypeKind getScalarKind() {
+        return elementKind == null ? kind : elementKind;
+    }
+
+    /**
+     * Returns the type as which change batches, data files and the primary index hold a column of this type. Those for
+     * which it is text keep the source's output, so neither a new enum label nor a change among them rewrites a row.
+     */
+    @JsonIgnore
+    public DataType getStoredType() {
+        return switch (kind) {
+            case CITEXT, MONEY, INET, CIDR, ENUM, OPAQUE, ARRAY -> TEXT;
+            default -> removeCollation();
+        };
+    }
+
+    public DataType withDetails(@Nullable TypeDetails newDetails) {
+        return Objects.equals(details, newDetails)
+                ? this
+                : new DataType(kind, precision, scale, elementKind, newDetails);
+    }
+
+    public @Nullable Collation findCollation() {
+        return details instanceof Collation collation ? collation : null;
+    }
+
+    /** Returns this type unchanged unless it is a string type or an array of one. */
+    public DataType withCollation(@Nullable Collation collation) {
+        return getScalarKind().isString() ? withDetails(collation) : this;
+    }
+
+    public DataType removeCollation() {
+        return details instanceof Collation ? withDetails(null) : this;
+    }
+
+    /** Fails with 0A000 if this type is opaque. {@code operation} names what needs more than the text of its values. */
+    public void refuseIfOpaque(String operation) {
+        if (kind == TypeKind.OPAQUE) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "%s is not supported for type %s, which can only be selected, tested for NULL and cast to text"
+                            .formatted(operation, formatName()));
+        }
     }
 
     @JsonIgnore
     public int getOid() {
+        if (details instanceof NamedType named) {
+            return named.computeOid() + (elementKind == null ? 0 : 1);
+        }
         return elementKind == null ? kind.getOid() : elementKind.getArrayOid();
     }
 
@@ -125,7 +182,7 @@ public record DataType(
         if (precision == UNSPECIFIED) {
             return -1;
         }
-        return switch (elementKind == null ? kind : elementKind) {
+        return switch (getScalarKind()) {
             case NUMERIC -> (precision << 16 | (scale & 0x7FF)) + MODIFIER_OFFSET;
             case VARCHAR, CHAR -> precision + MODIFIER_OFFSET;
             case INTERVAL -> INTERVAL_ALL_FIELDS | precision;
@@ -134,7 +191,7 @@ public record DataType(
     }
 
     public DataType removeModifiers() {
-        return precision == UNSPECIFIED ? this : new DataType(kind, UNSPECIFIED, 0, elementKind);
+        return precision == UNSPECIFIED ? this : new DataType(kind, UNSPECIFIED, 0, elementKind, details);
     }
 
     /** Returns the name that PostgreSQL's {@code format_type} gives. */
@@ -143,7 +200,7 @@ public record DataType(
             return getElementType().formatName() + "[]";
         }
         if (precision == UNSPECIFIED) {
-            return kind.getSqlName();
+            return details instanceof NamedType named ? named.sqlName() : kind.getSqlName();
         }
         return switch (kind) {
             case NUMERIC -> "numeric(" + precision + "," + scale + ")";

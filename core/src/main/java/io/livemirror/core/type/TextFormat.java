@@ -8,6 +8,7 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
@@ -38,9 +39,16 @@ public final class TextFormat {
         };
     }
 
-    /** Parses a value of a type whose physical type is BYTES. */
+    /** Parses a value of a type whose physical type is BYTES, to the form in which a table stores it. */
     public static byte[] parseBytes(DataType type, String text, ZoneId zone) {
-        return Values.toBytes(parseObject(type, text, zone));
+        Object value = parseObject(type, text, zone);
+        return Values.toBytes(
+                type.kind() == TypeKind.ARRAY ? formatObject(type.withDetails(null), value, ZoneOffset.UTC) : value);
+    }
+
+    /** A stored array has its money in the C locale, and may have an enum label that is newer than {@code type}. */
+    static Object parseStoredArray(DataType type, String text) {
+        return parseObject(type.withDetails(null), text, ZoneOffset.UTC);
     }
 
     /** Parses a value of any type to the class that {@link Values} names. */
@@ -55,6 +63,9 @@ public final class TextFormat {
             case INTERVAL -> IntervalParser.parse(text);
             case UUID -> parseUuid(text);
             case BYTEA -> ByteaText.parse(text);
+            case MONEY -> MoneyFormat.fromType(type).parseAmount(text);
+            case INET, CIDR -> InetText.parse(kind, text);
+            case ENUM -> type.details() instanceof EnumType definition ? definition.parseLabel(text) : text;
             case JSON -> {
                 JsonParser.validate(text);
                 yield text;
@@ -79,7 +90,8 @@ public final class TextFormat {
             }
         }
         return switch (type.kind()) {
-            case TEXT, VARCHAR, NAME, JSON, JSONB -> Values.copyBytes(vector, rowIndex);
+            case TEXT, VARCHAR, NAME, JSON, JSONB, CITEXT, INET, CIDR, ENUM, OPAQUE ->
+                Values.copyBytes(vector, rowIndex);
             default ->
                 formatObject(type, Values.read(type, vector, rowIndex), zone).getBytes(UTF_8);
         };
@@ -100,6 +112,7 @@ public final class TextFormat {
                         .toString();
             case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
             case JSONB -> ((JsonValue) value).format();
+            case MONEY -> MoneyFormat.fromType(type).formatAmount((Money) value);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> ((ObjectIdentifier) value).name();
             case ARRAY ->
                 ArrayText.format(

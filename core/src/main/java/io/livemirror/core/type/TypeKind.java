@@ -35,6 +35,17 @@ public enum TypeKind {
     JSON(114, 199, "json", "json", PhysicalType.BYTES),
     /** PostgreSQL's normalized output text. */
     JSONB(3802, 3807, "jsonb", "jsonb", PhysicalType.BYTES),
+    /** UTF-8 that is compared in lower case. In PostgreSQL it is an extension's type, whose OID varies. */
+    CITEXT(16_001, 16_002, "citext", "citext", PhysicalType.BYTES),
+    /** See {@link Money}. */
+    MONEY(790, 791, "money", "money", PhysicalType.BYTES),
+    /** PostgreSQL's output text, as for cidr. */
+    INET(869, 1041, "inet", "inet", PhysicalType.BYTES),
+    CIDR(650, 651, "cidr", "cidr", PhysicalType.BYTES),
+    /** The label; see {@link EnumType}. */
+    ENUM(3500, 0, "anyenum", "anyenum", PhysicalType.BYTES),
+    /** The source's output text; see {@link OpaqueType}. */
+    OPAQUE(2276, 0, "any", "\"any\"", PhysicalType.BYTES),
     /** The UTF-8 text of a literal or parameter whose type the context decides. */
     UNKNOWN(705, 0, "unknown", "unknown", PhysicalType.BYTES),
     /** An unsigned 32-bit integer. */
@@ -49,7 +60,7 @@ public enum TypeKind {
     REGPROC(24, 1008, "regproc", "regproc", PhysicalType.BYTES),
     REGNAMESPACE(4089, 4090, "regnamespace", "regnamespace", PhysicalType.BYTES),
     REGROLE(4096, 4097, "regrole", "regrole", PhysicalType.BYTES),
-    /** A one-dimensional array: each element's 4-byte length (-1 for null) and bytes. */
+    /** In a table, the output text in UTC. When computed, each element's 4-byte length (-1 for null) and bytes. */
     ARRAY(2277, 0, "anyarray", "anyarray", PhysicalType.BYTES);
 
     private final int oid;
@@ -89,8 +100,8 @@ public enum TypeKind {
         return switch (this) {
             case BOOLEAN, INTERNAL_CHAR -> 1;
             case SMALLINT -> 2;
-            case INTEGER, REAL, DATE, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> 4;
-            case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
+            case INTEGER, REAL, DATE, ENUM, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> 4;
+            case BIGINT, DOUBLE, MONEY, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
             case INTERVAL, UUID -> 16;
             case NAME -> 64;
             case UNKNOWN -> -2;
@@ -102,10 +113,12 @@ public enum TypeKind {
     public char getCategory() {
         return switch (this) {
             case BOOLEAN -> 'B';
-            case TEXT, VARCHAR, CHAR, NAME -> 'S';
+            case TEXT, VARCHAR, CHAR, NAME, CITEXT -> 'S';
+            case INET, CIDR -> 'I';
+            case ENUM -> 'E';
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 'D';
             case INTERVAL -> 'T';
-            case UUID, BYTEA, JSON, JSONB -> 'U';
+            case UUID, BYTEA, JSON, JSONB, OPAQUE -> 'U';
             case UNKNOWN -> 'X';
             case INTERNAL_CHAR -> 'Z';
             case ARRAY -> 'A';
@@ -113,9 +126,14 @@ public enum TypeKind {
         };
     }
 
-    /** Returns whether a table column may have this kind. */
+    /** Returns whether this kind stands for many types, each with its own name and OID. */
+    public boolean isGeneric() {
+        return this == ARRAY || this == ENUM || this == OPAQUE;
+    }
+
+    /** Returns whether a table column, or its elements, may have this kind. */
     public boolean isColumnKind() {
-        return compareTo(JSONB) <= 0;
+        return compareTo(OPAQUE) <= 0;
     }
 
     public boolean isInteger() {

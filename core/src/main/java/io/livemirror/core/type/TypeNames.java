@@ -20,9 +20,14 @@ public final class TypeNames {
             "bit",
             "varbit",
             "bit varying",
-            "money",
-            "inet",
-            "cidr",
+            "int4multirange",
+            "int8multirange",
+            "nummultirange",
+            "datemultirange",
+            "tsmultirange",
+            "tstzmultirange",
+            "xid8",
+            "pg_snapshot",
             "macaddr",
             "macaddr8",
             "xml",
@@ -57,7 +62,7 @@ public final class TypeNames {
 
     static {
         for (TypeKind kind : TypeKind.values()) {
-            if (kind != TypeKind.ARRAY) {
+            if (!kind.isGeneric()) {
                 KINDS_BY_NAME.put(kind.getCatalogName(), kind);
                 KINDS_BY_NAME.put(kind.getSqlName(), kind);
             }
@@ -80,6 +85,10 @@ public final class TypeNames {
     }
 
     private TypeNames() {}
+
+    public static boolean isBuiltIn(String name) {
+        return KINDS_BY_NAME.containsKey(name);
+    }
 
     /**
      * Returns the type with the lower-case {@code name}, which may end in {@code []}. {@code char} is character(1); the

@@ -7,6 +7,7 @@ import io.livemirror.core.error.SqlState;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.function.IntUnaryOperator;
 
 /** Checks and measures UTF-8 without decoding it. */
 public final class Utf8 {
@@ -15,6 +16,14 @@ public final class Utf8 {
     private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
     private Utf8() {}
+
+    public static String mapCodePoints(String text, IntUnaryOperator mapper) {
+        StringBuilder result = new StringBuilder(text.length());
+        for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+            result.appendCodePoint(mapper.applyAsInt(text.codePointAt(index)));
+        }
+        return result.toString();
+    }
 
     public static boolean isContinuation(byte value) {
         return value < (byte) 0xC0;

@@ -23,12 +23,26 @@ public final class ValueOrder {
 
     /** Returns whether each stored value of {@code type} is its own key. */
     public static boolean isIdentity(DataType type) {
-        return switch (type.kind()) {
-            case REAL, DOUBLE, INTERVAL, JSONB, ARRAY, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> false;
-            case NUMERIC -> type.getPhysicalType() == PhysicalType.LONG;
-            case CHAR -> type.precision() != DataType.UNSPECIFIED;
-            default -> true;
-        };
+        return findIcuLocale(type) == null
+                && switch (type.kind()) {
+                    case CITEXT, MONEY, INET, CIDR, ENUM -> false;
+                    case REAL, DOUBLE, INTERVAL, JSONB, ARRAY, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
+                        false;
+                    case NUMERIC -> type.getPhysicalType() == PhysicalType.LONG;
+                    case CHAR -> type.precision() != DataType.UNSPECIFIED;
+                    default -> true;
+                };
+    }
+
+    /** Returns the type with the cheapest keys that are equal exactly if values of {@code type} are. Their order may differ. */
+    public static DataType getEqualityType(DataType type) {
+        return type.kind() == TypeKind.CITEXT || type.kind() == TypeKind.ARRAY
+                ? type.removeCollation()
+                : type.getStoredType();
+    }
+
+    private static @Nullable String findIcuLocale(DataType type) {
+        return type.details() instanceof Collation collation ? collation.icuLocale() : null;
     }
 
     /** Returns whether PostgreSQL can sort and group the type. */
@@ -55,7 +69,9 @@ public final class ValueOrder {
     /** Returns the byte key of a boxed value of any type. */
     public static byte[] toKeyBytes(DataType type, Object value) {
         return switch (value) {
-            case String text -> Values.toBytes(type.kind() == TypeKind.CHAR ? TypeModifiers.removePadding(text) : text);
+            case String text -> encodeString(type, text);
+            case Money money -> Values.toBytes(money.units() ^ Long.MIN_VALUE);
+            case Inet inet -> inet.toKeyBytes();
             case byte[] bytes -> bytes;
             case Numeric numeric -> encodeNumeric(numeric);
             case Interval interval -> {
@@ -146,6 +162,19 @@ public final class ValueOrder {
         };
     }
 
+    private static byte[] encodeString(DataType type, String text) {
+        if (type.details() instanceof EnumType definition) {
+            return Values.toBytes(definition.getLabelIndex(text));
+        }
+        String significant = switch (type.kind()) {
+            case CHAR -> TypeModifiers.removePadding(text);
+            case CITEXT -> Utf8.mapCodePoints(text, Character::toLowerCase);
+            default -> text;
+        };
+        String locale = findIcuLocale(type);
+        return locale == null ? significant.getBytes(UTF_8) : IcuSortKeys.computeKey(locale, significant);
+    }
+
     /** A rank, then the exponent, the digits and a terminator, all inverted for a negative value. */
     private static byte[] encodeNumeric(Numeric numeric) {
         byte rank = (byte) (numeric.isNaN() ? 5 : 2 + numeric.getSign() * (numeric.isFinite() ? 1 : 2));
@@ -187,6 +216,12 @@ public final class ValueOrder {
                 key.write(0);
             }
         }
+        // Equal elements are ordered by the number of dimensions, their lengths, and their lower bounds.
+        List<ShapedArray.Dimension> dimensions = ShapedArray.getDimensions(elements);
+        key.write(0);
+        key.write(dimensions.size());
+        dimensions.forEach(dimension -> key.writeBytes(Values.toBytes(dimension.length())));
+        dimensions.forEach(dimension -> key.writeBytes(Values.toBytes(dimension.lowerBound() ^ Long.MIN_VALUE)));
         return key.toByteArray();
     }
 

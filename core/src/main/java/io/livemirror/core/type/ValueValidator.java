@@ -1,7 +1,10 @@
 package io.livemirror.core.type;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.vector.LongVector;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 
 /** Checks that an untrusted column value is one that the type's input function could have produced. */
@@ -36,7 +39,9 @@ public final class ValueValidator {
         return switch (type.kind()) {
             case BYTEA -> true;
             case UUID -> length == 16;
-            case TEXT, VARCHAR -> isValidString(type, data, start, length);
+            case MONEY, INET, CIDR, ARRAY ->
+                Utf8.isValidText(data, start, length) && isCanonicalText(type, data, start, length);
+            case TEXT, VARCHAR, CITEXT, ENUM, OPAQUE -> isValidString(type, data, start, length);
             case CHAR ->
                 isValidString(type, data, start, length)
                         && (type.precision() == DataType.UNSPECIFIED || length == 0 || data[start + length - 1] != ' ');
@@ -60,6 +65,19 @@ public final class ValueValidator {
                 && (type.precision() == DataType.UNSPECIFIED
                         || length <= type.precision()
                         || Utf8.countCodePoints(data, start, length) <= type.precision());
+    }
+
+    /** An array is compared by its elements, so any text that parses will do. */
+    private static boolean isCanonicalText(DataType type, byte[] data, int start, int length) {
+        try {
+            Object value = TextFormat.parseObject(
+                    type.withDetails(null), new String(data, start, length, UTF_8), ZoneOffset.UTC);
+            return type.kind() == TypeKind.ARRAY
+                    ? ArrayText.isTextForm(data[start])
+                    : Arrays.equals(Values.toBytes(value), Arrays.copyOfRange(data, start, start + length));
+        } catch (LivemirrorException invalid) {
+            return false;
+        }
     }
 
     /** Returns whether decoding the bytes, enforcing the type's limits and encoding them again changes nothing. */

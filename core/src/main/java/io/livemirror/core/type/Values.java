@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts between vectors and boxed values, for code that works on one value at a time. The classes are Boolean, Long
  * (integers, dates and times), Double, {@link Numeric}, String (character types and json), {@link Interval}, byte[]
- * (bytea and uuid), {@link JsonValue}, {@link ObjectIdentifier} and List (arrays). SQL NULL is null.
+ * (bytea and uuid), {@link JsonValue}, {@link ObjectIdentifier}, {@link Money}, {@link Inet}
+ * and List (arrays). SQL NULL is null.
  */
 public final class Values {
     /** The limit on one value, and on the values of one vector together. */
@@ -75,7 +76,12 @@ public final class Values {
             case UUID, BYTEA -> Arrays.copyOfRange(data, start, start + length);
             case JSONB -> JsonParser.parse(new String(data, start, length, UTF_8));
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> ObjectIdentifier.fromBytes(data, start, length);
-            case ARRAY -> decodeArray(type.getElementType(), ByteBuffer.wrap(data, start, length));
+            case MONEY -> Money.fromBytes(data, start, length);
+            case INET, CIDR -> InetText.parse(type.kind(), new String(data, start, length, UTF_8));
+            case ARRAY ->
+                length > 0 && ArrayText.isTextForm(data[start])
+                        ? TextFormat.parseStoredArray(type, new String(data, start, length, UTF_8))
+                        : decodeArray(type.getElementType(), ByteBuffer.wrap(data, start, length));
             default -> new String(data, start, length, UTF_8);
         };
     }
@@ -99,6 +105,8 @@ public final class Values {
             case Interval interval -> interval.toBytes();
             case JsonValue json -> json.format().getBytes(UTF_8);
             case ObjectIdentifier identifier -> identifier.toBytes();
+            case Money money -> money.toBytes();
+            case Inet inet -> inet.toString().getBytes(UTF_8);
             case List<?> elements -> encodeArray(elements);
             default -> ByteBuffer.allocate(Long.BYTES).putLong(toLong(value)).array();
         };
@@ -177,6 +185,11 @@ public final class Values {
 
     private static byte[] encodeArray(List<?> elements) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
+        if (elements instanceof ShapedArray) {
+            List<ShapedArray.Dimension> dimensions = ShapedArray.getDimensions(elements);
+            output.writeBytes(toBytes((long) ShapedArray.MARKER << Integer.SIZE | dimensions.size()));
+            output.writeBytes(ShapedArray.encodeDimensions(dimensions));
+        }
         for (Object element : elements) {
             writeElement(output, element == null ? null : toBytes(element));
         }
@@ -198,7 +211,10 @@ public final class Values {
         List<@Nullable Object> elements = new ArrayList<>();
         while (input.hasRemaining()) {
             int length = input.getInt();
-            if (length < 0) {
+            if (length == ShapedArray.MARKER) {
+                List<ShapedArray.Dimension> dimensions = ShapedArray.decodeDimensions(input, input.getInt());
+                return ShapedArray.applyDimensions(decodeArray(elementType, input), dimensions);
+            } else if (length < 0) {
                 elements.add(null);
             } else if (elementType.kind().getPhysicalType() == PhysicalType.LONG) {
                 elements.add(fromLong(elementType.kind(), input.getLong(), 0));
@@ -216,6 +232,8 @@ public final class Values {
         for (Object element : (List<?>) array) {
             mapped.add(element == null ? null : mapper.apply(element));
         }
-        return mapped;
+        return array instanceof ShapedArray shaped
+                ? ShapedArray.applyDimensions(mapped, ShapedArray.getDimensions(shaped))
+                : mapped;
     }
 }

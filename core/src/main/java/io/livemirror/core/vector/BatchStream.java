@@ -3,6 +3,8 @@ package io.livemirror.core.vector;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NamedType;
+import io.livemirror.core.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -16,15 +18,23 @@ import java.util.zip.CRC32C;
  * type changes.
  */
 public final class BatchStream {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private BatchStream() {}
 
     public static byte[] encodeHeader(List<DataType> types) {
         byte[] message = new byte[Integer.BYTES * (1 + 2 * types.size())];
         ByteBuffer buffer = wrapMessage(message).putInt(VERSION);
-        types.forEach(type -> buffer.putInt(type.getOid()).putInt(type.getTypeModifier()));
+        types.stream()
+                .map(BatchStream::toBuiltInType)
+                .forEach(type -> buffer.putInt(type.getOid()).putInt(type.getTypeModifier()));
         return message;
+    }
+
+    private static DataType toBuiltInType(DataType type) {
+        return !(type.details() instanceof NamedType)
+                ? type
+                : type.kind() == TypeKind.ARRAY ? DataType.ofArray(DataType.TEXT) : DataType.TEXT;
     }
 
     public static List<DataType> decodeHeader(byte[] message) {

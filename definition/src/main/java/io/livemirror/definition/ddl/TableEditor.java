@@ -79,7 +79,7 @@ public final class TableEditor {
             throw new LivemirrorException(
                     SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
         }
-        if (!column.type().kind().isColumnKind()) {
+        if (!column.type().getScalarKind().isColumnKind()) {
             throw LivemirrorException.createUnsupported(
                     "type %s of column \"%s\"".formatted(column.type().formatName(), column.name()));
         }
@@ -112,11 +112,22 @@ public final class TableEditor {
         replaceColumn(column, newName, column.type(), column.nullable());
     }
 
+    /** Widens a column for ALTER TABLE, where no source guarantees that the stored text is valid for {@code type}. */
+    void alterColumnType(String columnName, DataType type) {
+        DataType previousType = getColumn(columnName).type();
+        if (!TypeWidening.keepsText(previousType, type)) {
+            throw LivemirrorException.createUnsupported("changing column \"%s\" from type %s to %s"
+                    .formatted(columnName, previousType.formatName(), type.formatName()));
+        }
+        widenColumn(columnName, type);
+    }
+
     public void widenColumn(String columnName, DataType type) {
         ColumnSchema column = getColumn(columnName);
         boolean changesKeyEncoding = keyColumnIds.contains(column.id())
                 && (type.getPhysicalType() != column.type().getPhysicalType()
-                        || type.scale() != column.type().scale());
+                        || type.getStoredType().scale()
+                                != column.type().getStoredType().scale());
         if (changesKeyEncoding || !TypeWidening.isWidening(column.type(), type)) {
             throw new LivemirrorException(
                     SqlState.FEATURE_NOT_SUPPORTED,

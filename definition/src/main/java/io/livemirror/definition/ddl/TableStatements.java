@@ -100,7 +100,7 @@ final class TableStatements {
             case DropColumn drop -> table.dropColumn(drop.columnName());
             case RenameColumn rename -> table.renameColumn(rename.columnName(), rename.newName());
             case AlterColumnType change ->
-                table.widenColumn(change.columnName(), ConstantBinder.resolveType(change.type()));
+                table.alterColumnType(change.columnName(), ConstantBinder.resolveType(change.type()));
             case DropNotNull drop -> table.dropNotNull(drop.columnName());
             case SetShardKey set -> table.setShardKey(set.columnNames());
             case SetReferenceSource set -> {

@@ -2,13 +2,30 @@ package io.livemirror.definition.ddl;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import java.util.stream.Stream;
 
 /** Decides which type changes keep every stored value. */
 public final class TypeWidening {
     private TypeWidening() {}
 
-    /** Returns whether every value of {@code from} is also a value of {@code to}. */
+    /** Returns whether every stored value of {@code from} is also a stored value of {@code to}. */
     public static boolean isWidening(DataType from, DataType to) {
+        return containsValues(from.getStoredType(), to.getStoredType());
+    }
+
+    /** Returns false if a type is stored as text, and a cast from {@code from} to {@code to} can change or reject that. */
+    static boolean keepsText(DataType from, DataType to) {
+        if (from.kind() == TypeKind.ARRAY && to.kind() == TypeKind.ARRAY && !from.equals(to)) {
+            return from.scale() == to.scale()
+                    && from.elementKind() != TypeKind.REAL
+                    && isWidening(from.getElementType(), to.getElementType())
+                    && keepsText(from.getElementType(), to.getElementType());
+        }
+        return from.equals(to)
+                || Stream.of(from, to).allMatch(type -> type.kind().isString() || type.equals(type.getStoredType()));
+    }
+
+    private static boolean containsValues(DataType from, DataType to) {
         if (from.equals(to)) {
             return true;
         }

@@ -3,6 +3,10 @@ package io.livemirror.definition.relation;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NamedType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.pgcatalog.PgCatalog;
@@ -96,6 +100,25 @@ public final class CatalogLookup implements RelationLookup {
     @Override
     public @Nullable Relation findRelation(@Nullable String schemaName, String name) {
         return resolver.findRelation(schemaName, name);
+    }
+
+    /** A name without a schema may be in any schema, so that it means the same in a view as in the session that created it. */
+    @Override
+    public @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
+        List<DataType> matches = catalog.tables().values().stream()
+                .flatMap(table -> table.schema().columns().stream())
+                .map(column ->
+                        column.type().kind() == TypeKind.ARRAY ? column.type().getElementType() : column.type())
+                .filter(type -> type.details() instanceof NamedType named
+                        ? named.hasName(schemaName, name)
+                        : type.kind() == TypeKind.MONEY && name.equals("money"))
+                .distinct()
+                .toList();
+        if (matches.size() > 1) {
+            throw LivemirrorException.createUnsupported(
+                    "naming type \"" + name + "\", which has different definitions in the mirrored tables,");
+        }
+        return matches.isEmpty() ? null : matches.getFirst();
     }
 
     @Override

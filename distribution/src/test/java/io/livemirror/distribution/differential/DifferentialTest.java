@@ -38,16 +38,13 @@ class DifferentialTest {
         try (TestPostgres server = new TestPostgres();
                 TestCluster cluster = new TestCluster(NODE_COUNT, "1g");
                 ExecutorService executor = Executors.newFixedThreadPool(NODE_COUNT)) {
+            String barrier;
             try (Connection postgres = server.connect();
                     Connection livemirror = cluster.connect(1)) {
-                SampleTables.createTables(
-                        postgres,
-                        livemirror,
-                        (sourceName, changeLog) ->
-                                cluster.ingest(sourceName, changeLog).requireSuccess());
+                barrier = SampleTables.createTables(server, postgres, livemirror);
             }
             List<Future<Void>> workers = IntStream.rangeClosed(1, NODE_COUNT)
-                    .mapToObj(nodeId -> executor.submit(() -> compareOnNode(server, cluster, nodeId)))
+                    .mapToObj(nodeId -> executor.submit(() -> compareOnNode(server, cluster, nodeId, barrier)))
                     .toList();
             for (Future<Void> worker : workers) {
                 worker.get();
@@ -61,10 +58,11 @@ class DifferentialTest {
     }
 
     /** Sends this node's share of the queries to it. */
-    private Void compareOnNode(TestPostgres server, TestCluster cluster, int nodeId) throws IOException, SQLException {
+    private Void compareOnNode(TestPostgres server, TestCluster cluster, int nodeId, String barrier)
+            throws IOException, SQLException {
         try (Connection postgres = server.connect();
                 Connection livemirror = cluster.connect(nodeId)) {
-            Sql.execute(livemirror, "SET min_snapshot_timestamp = '" + SampleTables.COMMIT_TIMESTAMP + "'");
+            Sql.execute(livemirror, barrier);
             QueryComparer comparer = new QueryComparer(postgres, livemirror);
             for (long seed = FIRST_SEED + nodeId - 1; seed < FIRST_SEED + QUERY_COUNT; seed += NODE_COUNT) {
                 QueryComparer.Comparison comparison = comparer.compareAnswers(GeneratedQuery.generateQuery(seed));

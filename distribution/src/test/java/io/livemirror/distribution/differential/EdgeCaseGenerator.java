@@ -8,7 +8,8 @@ final class EdgeCaseGenerator {
     /** The columns of a group can be compared with each other. */
     private static final List<List<String>> COMPARABLE_GROUPS = List.of(
             List.of("int2", "int4", "int8", "float4", "float8", "money", "wide", "numeric"),
-            List.of("text", "varchar", "char"),
+            List.of("text", "varchar", "char", "citext", "german"),
+            List.of("inet", "cidr"),
             List.of("date", "timestamp", "timestamptz"));
 
     private final Random random;
@@ -56,6 +57,8 @@ final class EdgeCaseGenerator {
                         random.nextBoolean() ? columnType : selectComparableType(columnType))
                 .orElseThrow();
         String literal = SampleColumn.quoteText(expressions.selectOne(column.allValues()));
-        return column.name().equals(columnType) && random.nextBoolean() ? literal : literal + "::" + column.sqlType();
+        return column.name().equals(columnType) && random.nextBoolean()
+                ? literal
+                : "(" + literal + "::" + column.sqlType() + ")";
     }
 }

@@ -14,9 +14,18 @@ final class ExpressionGenerator {
     private static final Pattern CHOICE = Pattern.compile("«([^»]*)»");
     private static final Pattern OPERAND = Pattern.compile("\\{(T|[a-z]\\w\\w+)}");
     private static final Map<String, List<String>> TYPE_GROUPS = Map.of(
-            "number", List.of("int2", "int4", "int8", "float4", "float8", "money", "wide", "numeric"),
-            "string", List.of("text", "varchar", "char"),
-            "temporal", List.of("date", "time", "timestamp", "timestamptz", "interval"));
+            "number",
+            List.of("int2", "int4", "int8", "float4", "float8", "money", "wide", "numeric"),
+            "string",
+            List.of("text", "varchar", "char", "citext"),
+            "network",
+            List.of("inet", "cidr"),
+            "opaque",
+            SampleColumn.OPAQUE_TYPES,
+            "array",
+            List.of("ints", "texts", "statuses", "prices", "instants"),
+            "temporal",
+            List.of("date", "time", "timestamp", "timestamptz", "interval"));
     /** The types of text inside a literal, which takes no parentheses. */
     private static final Set<String> FRAGMENT_TYPES = Set.of("pattern");
 
@@ -74,6 +83,9 @@ final class ExpressionGenerator {
     /** Returns a column type; in safe mode, one that has an order. */
     String selectType() {
         String type = selectOne(SampleColumn.ALL).name();
+        if (SampleColumn.OPAQUE_TYPES.contains(type) && (mode == Mode.SAFE || random.nextBoolean())) {
+            return selectType();
+        }
         return mode == Mode.SAFE && type.equals("json") ? "int4" : type;
     }
 

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.core.Oid;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -23,6 +24,8 @@ record QueryOutcome(
         @Nullable String message) {
     /** Java's and the C library's transcendental functions may differ in the last digit. */
     private static final MathContext FLOATING_POINT_DIGITS = new MathContext(13);
+
+    private static final int FIRST_VARIABLE_OID = 10_000;
 
     static QueryOutcome runQuery(Connection connection, GeneratedQuery query) {
         try (Statement statement = connection.createStatement()) {
@@ -38,7 +41,7 @@ record QueryOutcome(
     private static QueryOutcome readResult(PgResultSet result) throws SQLException {
         List<String> columns = new ArrayList<>();
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-            columns.add(result.getMetaData().getColumnLabel(column) + ":" + result.getColumnOID(column));
+            columns.add(result.getMetaData().getColumnLabel(column) + ":" + identifyType(result, column));
         }
         List<List<String>> rows = new ArrayList<>();
         while (result.next()) {
@@ -50,6 +53,17 @@ record QueryOutcome(
             rows.add(row);
         }
         return new QueryOutcome(columns, rows, null, null);
+    }
+
+    /** The servers have their own OIDs for users' types, and Livemirror declares an opaque result as text. */
+    private static String identifyType(PgResultSet result, int column) throws SQLException {
+        String name = result.getStatement()
+                .getConnection()
+                .unwrap(BaseConnection.class)
+                .getTypeInfo()
+                .getPGType(result.getColumnOID(column));
+        int oid = SampleColumn.OPAQUE_TYPES.contains(name) ? Oid.TEXT : result.getColumnOID(column);
+        return oid >= FIRST_VARIABLE_OID ? name : Integer.toString(oid);
     }
 
     /** Returns the rows without the differences that {@code query} allows. */

@@ -271,7 +271,7 @@ final class RelationalGenerator {
                                 "«sum;avg»(«;;DISTINCT »{«money;wide;numeric;int8»})",
                                 "avg({int4})",
                                 "«var_samp;var_pop;stddev_samp;stddev_pop»({«int4;money»})");
-                    case "float8" -> List.of("sum({float8})");
+                    case "float8", "cash" -> List.of("sum({" + type + "})");
                     case "bool" -> List.of("«bool_and;bool_or;every»({bool})");
                     case "interval" -> List.of("«sum;avg»({interval})");
                     default -> List.of();

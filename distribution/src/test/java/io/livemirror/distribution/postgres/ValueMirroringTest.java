@@ -49,7 +49,7 @@ class ValueMirroringTest extends MirrorTestBase {
         assertEqualNow(shard, query);
         assertThat(cluster.queryRows(
                         "SELECT pg_typeof(m), pg_typeof(p), pg_typeof(numbers), pg_typeof(o) FROM sample LIMIT 1"))
-                .containsExactly("text|numeric|text|bigint");
+                .containsExactly("mood|numeric|integer[]|bigint");
     }
 
     @Test

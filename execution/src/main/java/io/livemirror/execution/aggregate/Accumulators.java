@@ -1,6 +1,7 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Money;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
@@ -123,6 +124,10 @@ public final class Accumulators {
         return switch (call.resultType().kind()) {
             case REAL -> new FloatSumAccumulator(isAverage, true);
             case DOUBLE -> new FloatSumAccumulator(isAverage, false);
+            case MONEY ->
+                new FoldAccumulator(
+                        call.resultType(),
+                        (left, right) -> ((Money) left).applyOperator(Math::addExact, ((Money) right).units()));
             case INTERVAL -> new IntervalSumAccumulator(isAverage);
             default -> new ExactSumAccumulator(isAverage, call.argumentTypes().getFirst(), call.resultType());
         };

@@ -32,6 +32,9 @@ public final class AggregateFunctions {
     /** Returns the types to which the arguments must be coerced, or fails if no overload accepts {@code types}. */
     public static List<DataType> resolveArgumentTypes(String name, List<DataType> types) {
         AggregateFunction function = AggregateFunction.getByName(name);
+        if (function != AggregateFunction.COUNT && function != AggregateFunction.ANY_VALUE) {
+            types.forEach(type -> type.refuseIfOpaque("aggregate " + name));
+        }
         List<DataType> resolved = switch (types.size()) {
             case 0 -> function == AggregateFunction.COUNT ? types : null;
             case 1 -> {
@@ -101,9 +104,13 @@ public final class AggregateFunctions {
         return switch (function.getFamily()) {
             case COUNT, EXTREMUM, BOOLEAN, BITWISE, ANY_VALUE -> List.of(resultType);
             case SUM ->
-                List.of(
-                        isFloatingPoint || resultType.kind() == TypeKind.INTERVAL ? resultType : DataType.NUMERIC,
-                        DataType.BIGINT);
+                resultType.kind() == TypeKind.MONEY
+                        ? List.of(resultType)
+                        : List.of(
+                                isFloatingPoint || resultType.kind() == TypeKind.INTERVAL
+                                        ? resultType
+                                        : DataType.NUMERIC,
+                                DataType.BIGINT);
             case SKETCH -> List.of(DataType.BYTEA);
             case VARIANCE, REGRESSION ->
                 isFloatingPoint
@@ -125,11 +132,16 @@ public final class AggregateFunctions {
         return switch (function.getFamily()) {
             case COUNT, ANY_VALUE, SKETCH -> knownType;
             case SUM ->
-                isNumber(kind) || kind == TypeKind.INTERVAL ? type : kind == TypeKind.TIME ? DataType.INTERVAL : null;
+                isNumber(kind)
+                                || kind == TypeKind.INTERVAL
+                                || (kind == TypeKind.MONEY && function == AggregateFunction.SUM)
+                        ? type
+                        : kind == TypeKind.TIME ? DataType.INTERVAL : null;
             case EXTREMUM ->
                 switch (kind) {
                     case BOOLEAN, UUID, JSON, JSONB -> null;
-                    case VARCHAR, NAME, INTERNAL_CHAR -> DataType.TEXT;
+                    case VARCHAR, NAME, INTERNAL_CHAR -> DataType.TEXT.withCollation(type.findCollation());
+                    case CIDR -> DataType.INET;
                     default -> kind.isOidAlias() ? DataType.OID : knownType;
                 };
             case BOOLEAN -> isUnknown || kind == TypeKind.BOOLEAN ? DataType.BOOLEAN : null;
@@ -152,7 +164,7 @@ public final class AggregateFunctions {
             case STRING_AGG -> {
                 DataType common = first.kind() == TypeKind.BYTEA || second.kind() == TypeKind.BYTEA
                         ? DataType.BYTEA
-                        : DataType.TEXT;
+                        : DataType.TEXT.withCollation(first.findCollation());
                 yield acceptsString(first, common) && acceptsString(second, common) ? List.of(common, common) : null;
             }
             case JSON_OBJECT_AGG, JSONB_OBJECT_AGG -> List.of(resolveUnknown(first), resolveUnknown(second));

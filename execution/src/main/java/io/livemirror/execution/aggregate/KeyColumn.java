@@ -44,11 +44,11 @@ final class KeyColumn {
 
     KeyColumn(DataType type, int expectedGroupCount, boolean isOnlyKey) {
         groupKeys = new long[expectedGroupCount];
-        this.type = type;
+        this.type = ValueOrder.getEqualityType(type);
         interner = type.getPhysicalType() == PhysicalType.LONG
                 ? null
                 : new StringInterner(isOnlyKey ? expectedGroupCount : 0);
-        representatives = ValueOrder.isIdentity(type) ? null : new VectorBuilder(type);
+        representatives = ValueOrder.isIdentity(this.type) ? null : new VectorBuilder(type);
     }
 
     /** Reduces a batch's values to keys. The result uses {@code codeBuffer}. */

@@ -55,7 +55,7 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
         AggregateLayout layout = AggregateLayout.of(node, context);
         Expression condition = scan.filter();
         // A group keeps the first of its equal keys, such as 1.0 and 1.00, even after that row has been deleted.
-        if (!layout.getKeyTypes().stream().allMatch(ValueOrder::isIdentity)
+        if (!layout.getKeyTypes().stream().map(ValueOrder::getEqualityType).allMatch(ValueOrder::isIdentity)
                 || !layout.hasMergeableStates()
                 || (condition != null && ExpressionProperties.isVolatile(condition))
                 || projections.stream().flatMap(List::stream).anyMatch(ExpressionProperties::isVolatile)

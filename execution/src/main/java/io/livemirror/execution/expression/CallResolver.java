@@ -32,9 +32,17 @@ final class CallResolver {
 
     /** Returns the call with its arguments coerced to the parameters of the overload that they select. */
     static Call resolveCall(String name, List<Expression> arguments) {
+        Call expansion = CitextCalls.findExpansion(name, arguments);
+        if (expansion != null) {
+            return expansion;
+        }
         Signature signature = findDefinition(name, arguments).signature();
         List<ParameterType> parameters = signature.expandParameters(arguments.size());
         DataType elementType = resolveElementType(parameters, arguments);
+        DataType resultType = signature.results().getFirst().resolveType(elementType);
+        // A function such as json_build_object only prints its arguments, so their locales need not agree.
+        boolean usesLocales = resultType.kind().isString() || !parameters.contains(Polymorphic.ANY);
+        Locales locales = Locales.fromOperands(usesLocales ? getTypes(arguments) : List.of());
         List<Expression> coerced = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
             ParameterType parameter = parameters.get(index);
@@ -42,9 +50,9 @@ final class CallResolver {
             coerced.add(
                     parameter == Polymorphic.ANY
                             ? Coercions.resolveUnknown(argument)
-                            : Coercions.coerceArgument(argument, parameter.resolveType(elementType)));
+                            : locales.coerceOperand(argument, parameter.resolveType(elementType)));
         }
-        return new Call(name, coerced, signature.results().getFirst().resolveType(elementType));
+        return new Call(name, coerced, locales.applyToType(resultType));
     }
 
     static DataType resolveElementType(List<ParameterType> parameters, List<Expression> arguments) {

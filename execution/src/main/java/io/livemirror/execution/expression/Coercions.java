@@ -10,7 +10,6 @@ import io.livemirror.execution.function.Casts;
 import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,13 @@ public final class Coercions {
 
     private static final List<TypeKind> DATE_KINDS = List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
     private static final Set<TypeKind> PREFERRED_KINDS = EnumSet.of(
-            TypeKind.BOOLEAN, TypeKind.TEXT, TypeKind.DOUBLE, TypeKind.OID, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);
+            TypeKind.BOOLEAN,
+            TypeKind.TEXT,
+            TypeKind.DOUBLE,
+            TypeKind.OID,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.INTERVAL,
+            TypeKind.INET);
 
     /** The weakest context in which a conversion is allowed. */
     private enum Context {
@@ -77,6 +82,9 @@ public final class Coercions {
     public static DataType findCommonType(String clause, List<DataType> types) {
         DataType common = selectCommonType(types);
         for (DataType type : types) {
+            if (type.kind() != TypeKind.UNKNOWN && !type.equals(common)) {
+                refuseOpaqueConversion(type, common);
+            }
             if (type.kind() != TypeKind.UNKNOWN
                     && type.kind().getCategory() != common.kind().getCategory()) {
                 throw new LivemirrorException(
@@ -116,10 +124,18 @@ public final class Coercions {
                     && canCoerceImplicitly(common, type)
                     && !canCoerceImplicitly(type, common);
             if (common.kind() == TypeKind.UNKNOWN || isWider) {
-                common = type.removeModifiers();
+                common = Locales.toPlainType(type);
             }
         }
-        return common.kind() == TypeKind.UNKNOWN ? DataType.TEXT : common;
+        return common.kind() == TypeKind.UNKNOWN
+                ? DataType.TEXT
+                : Locales.fromOperands(types).applyToType(common);
+    }
+
+    /** The source may have a cast that is unknown here. */
+    private static void refuseOpaqueConversion(DataType source, DataType target) {
+        source.refuseIfOpaque("conversion to " + target.formatName());
+        target.refuseIfOpaque("conversion from " + source.formatName());
     }
 
     static boolean isPreferred(DataType type) {
@@ -132,6 +148,7 @@ public final class Coercions {
             return expression;
         }
         if (findContext(source, type).compareTo(context) > 0) {
+            refuseOpaqueConversion(source, type);
             throw new LivemirrorException(
                     context == Context.EXPLICIT ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,
                     "cannot cast type " + source.removeModifiers().formatName() + " to "
@@ -147,6 +164,9 @@ public final class Coercions {
 
     /** Parses an untyped literal now, unless its value depends on the session. */
     private static Expression assignType(Expression expression, DataType type) {
+        if (!(expression instanceof Literal constant && constant.isNull())) {
+            type.refuseIfOpaque("a literal or parameter");
+        }
         if (expression instanceof Parameter parameter) {
             return new Parameter(parameter.index(), type);
         }
@@ -156,7 +176,7 @@ public final class Coercions {
         if (!(Literals.toObject(literal) instanceof String text)) {
             return Literal.ofNull(type);
         }
-        TypeKind kind = Objects.requireNonNullElse(type.elementKind(), type.kind());
+        TypeKind kind = type.getScalarKind();
         if (kind.isOidAlias() || (type.kind().getCategory() == 'D' && Casts.isRelativeTime(text))) {
             return literal;
         }
@@ -173,7 +193,10 @@ public final class Coercions {
             return findContext(source.getElementType(), target.getElementType());
         }
         if (from == to || from == TypeKind.UNKNOWN) {
-            return Context.IMPLICIT;
+            return from != to || source.getOid() == target.getOid() ? Context.IMPLICIT : Context.NEVER;
+        }
+        if (to == TypeKind.CITEXT || (from == TypeKind.CITEXT && to.isString())) {
+            return to == TypeKind.TEXT || to == TypeKind.VARCHAR ? Context.IMPLICIT : Context.ASSIGNMENT;
         }
         for (List<TypeKind> kinds : List.of(NUMBER_KINDS, DATE_KINDS)) {
             if (kinds.contains(from) && kinds.contains(to)) {
@@ -197,12 +220,16 @@ public final class Coercions {
         boolean isFromOid = from == TypeKind.OID || from.isOidAlias();
         if (((from.isInteger() || from == TypeKind.OID) && to.isOidAlias())
                 || ((from.isInteger() || isFromOid) && to == TypeKind.OID)
-                || (from == TypeKind.TIME && to == TypeKind.INTERVAL)) {
+                || (from == TypeKind.TIME && to == TypeKind.INTERVAL)
+                || (from == TypeKind.CIDR && to == TypeKind.INET)) {
             return Context.IMPLICIT;
         }
         boolean isAssignment = switch (to) {
             case INTEGER, BIGINT -> isFromOid;
             case TIME -> from == TypeKind.TIMESTAMP || from == TypeKind.TIMESTAMPTZ || from == TypeKind.INTERVAL;
+            case CIDR -> from == TypeKind.INET;
+            case MONEY -> from == TypeKind.INTEGER || from == TypeKind.BIGINT || from == TypeKind.NUMERIC;
+            case NUMERIC -> from == TypeKind.MONEY;
             case JSON -> from == TypeKind.JSONB;
             case JSONB -> from == TypeKind.JSON;
             default -> false;

@@ -13,6 +13,7 @@ import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.function.LongArithmetic;
 import io.livemirror.execution.function.RowKernels;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,9 @@ final class ComparisonEvaluator implements Evaluator {
 
     ComparisonEvaluator(Comparison comparison, ExpressionCompiler compiler) {
         operator = comparison.operator();
-        leftType = comparison.left().type();
-        rightType = comparison.right().type();
+        UnaryOperator<DataType> keyType = testsEquality() ? ValueOrder::getEqualityType : UnaryOperator.identity();
+        leftType = keyType.apply(comparison.left().type());
+        rightType = keyType.apply(comparison.right().type());
         leftEvaluator = compiler.compileNode(comparison.left());
         rightEvaluator = compiler.compileNode(comparison.right());
     }
@@ -55,6 +57,10 @@ final class ComparisonEvaluator implements Evaluator {
             }
         }
         return new LongVector(results, null);
+    }
+
+    private boolean testsEquality() {
+        return operator.acceptsOrder(-1) == operator.acceptsOrder(1);
     }
 
     private long[] compareNumerics(ColumnVector left, ColumnVector right, boolean @Nullable [] nulls, int rowCount) {
@@ -116,7 +122,7 @@ final class ComparisonEvaluator implements Evaluator {
     }
 
     private long[] compareBytes(BytesVector left, BytesVector right, boolean @Nullable [] nulls, int rowCount) {
-        boolean testsEquality = operator.acceptsOrder(-1) == operator.acceptsOrder(1);
+        boolean testsEquality = testsEquality();
         long[] resultByOrder = IntStream.of(-1, 0, 1)
                 .mapToLong(order -> operator.acceptsOrder(order) ? 1 : 0)
                 .toArray();

@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.TypeModifiers;
@@ -26,6 +27,10 @@ final class ComparisonResolver {
             List.of("bytea"),
             List.of("jsonb"),
             List.of("oid"),
+            List.of("citext"),
+            List.of("money"),
+            List.of("inet"),
+            List.of("anyenum"),
             List.of("anyarray"));
 
     private static final List<List<ParameterType>> CANDIDATES = FAMILIES.stream()
@@ -37,6 +42,20 @@ final class ComparisonResolver {
     private ComparisonResolver() {}
 
     static Comparison resolveComparison(ComparisonOperator operator, Expression left, Expression right) {
+        Collation collation =
+                Locales.fromOperands(List.of(left.type(), right.type())).collation();
+        if (collation == null || collation.icuLocale() == null) {
+            return coerceOperands(operator, left, right);
+        }
+        Comparison plain =
+                coerceOperands(operator, Locales.applyCollation(left, null), Locales.applyCollation(right, null));
+        return new Comparison(
+                operator,
+                Locales.applyCollation(plain.left(), collation),
+                Locales.applyCollation(plain.right(), collation));
+    }
+
+    private static Comparison coerceOperands(ComparisonOperator operator, Expression left, Expression right) {
         String symbol = OverloadResolver.isOperator(operator.getSymbol()) ? operator.getSymbol() : "=";
         List<DataType> parameterTypes = resolveParameterTypes(symbol, left, right);
         DataType leftType = parameterTypes.getFirst();
@@ -71,8 +90,9 @@ final class ComparisonResolver {
                 OverloadResolver.selectCandidate(symbol, List.of(left.type(), right.type()), CANDIDATES));
         DataType elementType =
                 ExpressionResolver.checkComparable(CallResolver.resolveElementType(parameters, List.of(left, right)));
+        Locales locales = Locales.fromOperands(List.of(left.type(), right.type()));
         return parameters.stream()
-                .map(parameter -> parameter.resolveType(elementType))
+                .map(parameter -> locales.applyToType(parameter.resolveType(elementType)))
                 .toList();
     }
 

@@ -8,7 +8,6 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expression.Parameter;
 import io.livemirror.execution.function.Casts;
-import java.util.Objects;
 import java.util.Set;
 
 /** What the value of an expression depends on, besides its input columns. */
@@ -55,13 +54,13 @@ public final class ExpressionProperties {
         return Expressions.containsNode(expression, node -> switch (node) {
             case Call call -> STABLE_FUNCTION_NAMES.contains(call.name());
             case Cast cast ->
-                (isCategory(cast, "S") && isCategory(cast.operand(), "DTA"))
-                        || (isCategory(cast, "DTA") && isCategory(cast.operand(), "S"));
+                (isCategory(cast, "S") && isCategory(cast.operand(), "DTAE"))
+                        || (isCategory(cast, "DTAE") && isCategory(cast.operand(), "S"));
             default -> false;
         });
     }
 
-    /** The categories are those of {@code pg_type}: S for strings, D for dates and times, T for intervals, A for arrays. */
+    /** The categories are those of {@code pg_type}: S for strings, D for dates and times, T for intervals, A for arrays, E for enums. */
     private static boolean isCategory(Expression node, String categories) {
         return categories.indexOf(node.type().kind().getCategory()) >= 0;
     }
@@ -102,13 +101,12 @@ public final class ExpressionProperties {
 
     static boolean readsSession(Expression node) {
         if (node instanceof Cast cast) {
-            TypeKind kind = Objects.requireNonNullElse(
-                    cast.type().elementKind(), cast.type().kind());
+            TypeKind kind = cast.type().getScalarKind();
             boolean isRelativeTime = kind.getCategory() == 'D'
                     && cast.operand() instanceof Literal literal
                     && Literals.toObject(literal) instanceof String text
                     && Casts.isRelativeTime(text);
-            return isRelativeTime || (kind.isOidAlias() && kind != TypeKind.REGTYPE);
+            return isRelativeTime || kind.isOidAlias();
         }
         return node instanceof Call call
                 && CallResolver.findDefinition(call).volatility().readsSession();

@@ -49,6 +49,9 @@ public final class ExpressionResolver {
             "oid",
             "date",
             "timestamptz",
+            "inet",
+            "cidr",
+            "citext",
             "regclass");
 
     private ExpressionResolver() {}
@@ -94,6 +97,9 @@ public final class ExpressionResolver {
     public static Expression resolveFunction(String name, List<Expression> arguments) {
         if (name.equals("coalesce") || name.equals("greatest") || name.equals("least")) {
             DataType type = Coercions.findCommonType(name.toUpperCase(Locale.ROOT), CallResolver.getTypes(arguments));
+            if (!name.equals("coalesce")) {
+                type.refuseIfOpaque("function " + name);
+            }
             List<Expression> operands = coerceAll(arguments, type);
             return name.equals("coalesce") ? new Coalesce(operands, type) : new Call(name, operands, type);
         }
@@ -103,7 +109,10 @@ public final class ExpressionResolver {
         if (arguments.size() == 1) {
             Expression argument = arguments.getFirst();
             if (CAST_FUNCTIONS.contains(name)) {
-                return Coercions.castExplicitly(argument, TypeNames.resolveType(name, List.of()));
+                return Coercions.castExplicitly(
+                        argument,
+                        TypeNames.resolveType(name, List.of())
+                                .withCollation(argument.type().findCollation()));
             }
             if (name.equals("age")) {
                 Expression today = CallResolver.resolveCall("current_date", List.of());
@@ -137,6 +146,7 @@ public final class ExpressionResolver {
 
     /** Returns {@code type}, or fails if its values have no order. */
     public static DataType checkComparable(DataType type) {
+        type.refuseIfOpaque("sorting, grouping or comparison");
         if (!ValueOrder.isComparable(type)) {
             throw new LivemirrorException(
                     SqlState.UNDEFINED_FUNCTION,
@@ -212,6 +222,7 @@ public final class ExpressionResolver {
 
     public static Expression resolveArrayComparison(
             String operator, Expression operand, Expression array, boolean all) {
+        array.type().refuseIfOpaque("ANY or ALL");
         Expression typedArray = array;
         if (array.type().kind() == TypeKind.UNKNOWN) {
             List<Expression> operands =
@@ -292,12 +303,21 @@ public final class ExpressionResolver {
         return new Case(List.of(new When(new IsNull(array), Literal.ofNull(element.type()))), element, element.type());
     }
 
+    /** Returns {@code array[i][j]...}, with one of {@code indexes} for each dimension. */
+    public static Expression resolveSubscripts(Expression array, List<Expression> indexes) {
+        return new Call(
+                "array_element",
+                coerceSubscripts(array, indexes.toArray(Expression[]::new)),
+                array.type().getElementType());
+    }
+
     public static Expression resolveSlice(Expression array, Expression lower, Expression upper) {
         return new Call("array_slice", coerceSubscripts(array, lower, upper), array.type());
     }
 
     /** Returns the array followed by its subscripts as integers. */
     private static List<Expression> coerceSubscripts(Expression array, Expression... subscripts) {
+        array.type().refuseIfOpaque("a subscript");
         if (array.type().kind() != TypeKind.ARRAY) {
             throw new LivemirrorException(
                     SqlState.DATATYPE_MISMATCH,

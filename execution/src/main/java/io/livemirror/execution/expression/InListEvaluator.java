@@ -29,11 +29,16 @@ final class InListEvaluator implements Evaluator {
     private final byte[][] byteKeys;
 
     private InListEvaluator(InList inList, ExpressionCompiler compiler) {
-        keyType = inList.operand().type();
+        keyType = ValueOrder.getEqualityType(inList.operand().type());
         operand = compiler.compileNode(inList.operand());
         List<Object> values = new ArrayList<>();
-        for (Expression literal : inList.values()) {
-            Object value = Literals.toObject((Literal) literal);
+        for (Expression item : inList.values()) {
+            Literal literal = (Literal) item;
+            Object value = Literals.toObject(new Literal(
+                    ValueOrder.getEqualityType(literal.type()),
+                    literal.isNull(),
+                    literal.longValue(),
+                    literal.bytesValue()));
             if (value != null) {
                 values.add(value);
             }

@@ -11,12 +11,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses among a function's or operator's overloads, by the steps in PostgreSQL's "Type Conversion" chapter. */
 public final class OverloadResolver {
     private static final char PSEUDO_CATEGORY = 'P';
+
+    /** The functions that need no more than the text of an argument. */
+    private static final Set<String> OPAQUE_FUNCTIONS =
+            Set.of("pg_typeof", "num_nulls", "num_nonnulls", "concat", "concat_ws", "format");
 
     private OverloadResolver() {}
 
@@ -36,8 +41,15 @@ public final class OverloadResolver {
     }
 
     static int selectCandidate(String name, List<DataType> argumentTypes, List<List<ParameterType>> candidates) {
+        if (!OPAQUE_FUNCTIONS.contains(name)) {
+            for (DataType type : argumentTypes) {
+                if (type.kind() == TypeKind.OPAQUE) {
+                    type.refuseIfOpaque((isOperator(name) ? "operator " : "function ") + name);
+                }
+            }
+        }
         List<DataType> arguments =
-                argumentTypes.stream().map(DataType::removeModifiers).toList();
+                argumentTypes.stream().map(Locales::toPlainType).toList();
         List<DataType> knownTypes =
                 arguments.stream().filter(type -> !isUnknown(type)).distinct().toList();
         List<DataType> assumed =
@@ -90,12 +102,13 @@ public final class OverloadResolver {
         List<DataType> elementTypes = new ArrayList<>();
         boolean isCompatible = false;
         for (int index = 0; index < parameters.size(); index++) {
-            DataType argument = arguments.get(index).removeModifiers();
+            DataType argument = Locales.toPlainType(arguments.get(index));
             if (parameters.get(index) instanceof Polymorphic polymorphic && polymorphic != Polymorphic.ANY) {
                 isCompatible |= polymorphic.isCompatible();
                 if (!isUnknown(argument)) {
                     boolean isArray = argument.kind() == TypeKind.ARRAY;
                     if (polymorphic.isRange()
+                            || (polymorphic == Polymorphic.ANYENUM && argument.kind() != TypeKind.ENUM)
                             || (isArray != polymorphic.isArray() && polymorphic != Polymorphic.ANYELEMENT)) {
                         return null;
                     }
@@ -106,7 +119,7 @@ public final class OverloadResolver {
         if (isCompatible) {
             return Coercions.findCompatibleType(elementTypes);
         }
-        return elementTypes.isEmpty()
+        return elementTypes.isEmpty() && !parameters.contains(Polymorphic.ANYENUM)
                 ? DataType.UNKNOWN
                 : elementTypes.stream().distinct().count() == 1 ? elementTypes.getFirst() : null;
     }

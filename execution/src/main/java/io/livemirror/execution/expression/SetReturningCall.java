@@ -41,7 +41,8 @@ public final class SetReturningCall {
         return IntStream.range(0, signature.results().size())
                 .mapToObj(index -> new Column(
                         signature.resultNames().get(index),
-                        signature.results().get(index).resolveType(elementType)))
+                        Locales.fromOperands(CallResolver.getTypes(call.arguments()))
+                                .applyToType(signature.results().get(index).resolveType(elementType))))
                 .toList();
     }
 

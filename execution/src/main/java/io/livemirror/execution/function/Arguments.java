@@ -1,9 +1,11 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.ShapedArray;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.ColumnVector;
@@ -122,7 +124,17 @@ public final class Arguments {
         return (JsonValue) getValue(index);
     }
 
+    /** Returns an array with one dimension and the lower bound 1, and fails with 0A000 for any other. */
     List<?> getArray(int index) {
+        if (getValue(index) instanceof ShapedArray) {
+            throw LivemirrorException.createUnsupported(
+                    call.name() + " of an array with several dimensions or a lower bound other than 1");
+        }
+        return getElements(index);
+    }
+
+    /** Returns the elements of an array with any dimensions. */
+    List<?> getElements(int index) {
         return (List<?>) getValue(index);
     }
 

@@ -1,6 +1,7 @@
 package io.livemirror.execution.function;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.ShapedArray;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
@@ -10,22 +11,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Functions and operators of one-dimensional arrays, whose lower bound is always 1. */
+/** Functions and operators of arrays. */
 final class ArrayFunctions {
     private ArrayFunctions() {}
 
     static void register(FunctionRegistry registry) {
         registry.addNullableFunction("array(any...) anyarray", row -> copyElements(Arrays.asList(row.getValues())));
-        registry.addFunction(
-                "array_element(anyarray, int4) anyelement",
-                row -> row.getInt(1) >= 1 && row.getInt(1) <= row.getArray(0).size()
-                        ? row.getArray(0).get(row.getInt(1) - 1)
-                        : null);
+        registry.addFunction("array_element(anyarray, int4...) anyelement", ArrayFunctions::findElement);
         registry.addFunction("array_slice(anyarray, int4, int4) anyarray", row -> {
             int start = Math.clamp(row.getLong(1) - 1, 0, row.getArray(0).size());
             return row.getArray(0)
@@ -61,11 +61,12 @@ final class ArrayFunctions {
         });
         registry.addUnsupported("array_sort(anyarray, bool)", "array_sort(anyarray, bool, bool)");
         registry.addSetReturningFunction(
-                "unnest(anyarray) anyelement", row -> row.getArray(0).iterator());
+                "unnest(anyarray) anyelement", row -> row.getElements(0).iterator());
         registry.addSetReturningFunction(
                 "generate_subscripts(anyarray, int4) int4",
-                row -> LongStream.rangeClosed(
-                                1, hasDimension(row) ? row.getArray(0).size() : 0)
+                row -> findDimension(row).stream()
+                        .flatMapToLong(
+                                dimension -> LongStream.rangeClosed(dimension.lowerBound(), dimension.getUpperBound()))
                         .iterator());
         registry.addSetReturningFunction("_pg_expandarray(anyarray) x:anyelement, n:int4", row -> {
             List<?> elements = row.getArray(0);
@@ -82,29 +83,34 @@ final class ArrayFunctions {
 
     private static void registerDimensions(FunctionRegistry registry) {
         registry.addFunction(
-                "cardinality(anyarray) int4", row -> (long) row.getArray(0).size());
+                "cardinality(anyarray) int4", row -> (long) row.getElements(0).size());
         registry.addFunction(
-                "array_ndims(anyarray) int4", row -> row.getArray(0).isEmpty() ? null : 1L);
+                "array_ndims(anyarray) int4",
+                row -> row.getElements(0).isEmpty()
+                        ? null
+                        : (long) getDimensions(row).size());
         registry.addFunction(
                 "array_dims(anyarray) text",
-                row -> row.getArray(0).isEmpty()
-                        ? null
-                        : "[1:" + row.getArray(0).size() + "]");
-        registry.addFunction("array_lower(anyarray, int4) int4", row -> hasDimension(row) ? 1L : null);
-        for (String name : List.of("array_length", "array_upper")) {
-            registry.addFunction(
-                    name + "(anyarray, int4) int4",
-                    row -> hasDimension(row) ? (long) row.getArray(0).size() : null);
-        }
+                row -> row.getElements(0).isEmpty() ? null : ShapedArray.formatBounds(getDimensions(row)));
+        Map.<String, ToLongFunction<ShapedArray.Dimension>>of(
+                        "array_lower",
+                        ShapedArray.Dimension::lowerBound,
+                        "array_upper",
+                        ShapedArray.Dimension::getUpperBound,
+                        "array_length",
+                        ShapedArray.Dimension::length)
+                .forEach((name, property) -> registry.addFunction(
+                        name + "(anyarray, int4) int4",
+                        row -> findDimension(row).map(property::applyAsLong).orElse(null)));
     }
 
     private static void registerSearches(FunctionRegistry registry) {
         registry.addFunction(
                 "@>(anyarray, anyarray) bool",
-                row -> countContained(row, 0, 1) == row.getArray(1).size());
+                row -> countContained(row, 0, 1) == row.getElements(1).size());
         registry.addFunction(
                 "<@(anyarray, anyarray) bool",
-                row -> countContained(row, 1, 0) == row.getArray(0).size());
+                row -> countContained(row, 1, 0) == row.getElements(0).size());
         registry.addFunction("&&(anyarray, anyarray) bool", row -> countContained(row, 0, 1) > 0);
         addSearch(
                 registry,
@@ -134,8 +140,32 @@ final class ArrayFunctions {
         return new ArrayList<@Nullable Object>(elements);
     }
 
-    private static boolean hasDimension(Arguments row) {
-        return row.getLong(1) == 1 && !row.getArray(0).isEmpty();
+    private static List<ShapedArray.Dimension> getDimensions(Arguments row) {
+        return ShapedArray.getDimensions(row.getElements(0));
+    }
+
+    /** Returns the dimension whose number is the second argument. */
+    private static Optional<ShapedArray.Dimension> findDimension(Arguments row) {
+        return row.getLong(1) < 1
+                ? Optional.empty()
+                : getDimensions(row).stream().skip(row.getLong(1) - 1).findFirst();
+    }
+
+    private static @Nullable Object findElement(Arguments row) {
+        List<ShapedArray.Dimension> dimensions = getDimensions(row);
+        if (dimensions.size() != row.getCount() - 1) {
+            return null;
+        }
+        long elementIndex = 0;
+        for (int index = 0; index < dimensions.size(); index++) {
+            ShapedArray.Dimension dimension = dimensions.get(index);
+            long offset = row.getLong(index + 1) - dimension.lowerBound();
+            if (offset < 0 || offset >= dimension.length()) {
+                return null;
+            }
+            elementIndex = elementIndex * dimension.length() + offset;
+        }
+        return row.getElements(0).get((int) elementIndex);
     }
 
     private static boolean isSameElement(Arguments row, @Nullable Object left, @Nullable Object right) {
@@ -156,9 +186,9 @@ final class ArrayFunctions {
 
     /** Returns how many elements of one argument occur in another. Null occurs nowhere. */
     private static long countContained(Arguments row, int containerIndex, int elementsIndex) {
-        return row.getArray(elementsIndex).stream()
+        return row.getElements(elementsIndex).stream()
                 .filter(element -> element != null
-                        && row.getArray(containerIndex).stream()
+                        && row.getElements(containerIndex).stream()
                                 .anyMatch(candidate -> isSameElement(row, candidate, element)))
                 .count();
     }
@@ -183,7 +213,7 @@ final class ArrayFunctions {
             return null;
         }
         StringJoiner text = new StringJoiner(row.getString(1));
-        for (Object element : row.getArray(0)) {
+        for (Object element : row.getElements(0)) {
             if (element != null) {
                 text.add(TextFormat.formatObject(row.getType(0).getElementType(), element, row.getZone()));
             } else if (row.findValue(2) != null) {

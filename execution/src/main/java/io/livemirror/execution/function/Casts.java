@@ -5,11 +5,14 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.BinaryFormat;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.DateTimes;
+import io.livemirror.core.type.Inet;
 import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.JsonValue.JsonBoolean;
 import io.livemirror.core.type.JsonValue.JsonNull;
 import io.livemirror.core.type.JsonValue.JsonNumber;
+import io.livemirror.core.type.Money;
+import io.livemirror.core.type.MoneyFormat;
 import io.livemirror.core.type.NumberText;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.ObjectIdentifier;
@@ -46,6 +49,9 @@ public final class Casts {
 
     /** Returns whether every vector of {@code source} is also a vector of {@code target} with the same values. */
     public static boolean isIdentity(DataType source, DataType target) {
+        if (source.findCollation() != null || target.findCollation() != null) {
+            return isIdentity(source.removeCollation(), target.removeCollation());
+        }
         TypeKind from = source.kind();
         TypeKind to = target.kind();
         if (source.equals(target) || target.precision() != DataType.UNSPECIFIED) {
@@ -54,6 +60,9 @@ public final class Casts {
         if (to == TypeKind.TEXT || to == TypeKind.VARCHAR) {
             return (from.isString() && ValueOrder.isIdentity(source))
                     || from == TypeKind.UNKNOWN
+                    || from == TypeKind.CITEXT
+                    || from == TypeKind.ENUM
+                    || from == TypeKind.OPAQUE
                     || from == TypeKind.JSON
                     || from == TypeKind.JSONB;
         }
@@ -218,6 +227,7 @@ public final class Casts {
                             ? TextFormat.formatObject(source, value, context.getTimeZone())
                             : value.toString();
                 case CHAR -> TypeModifiers.removePadding((String) value);
+                case INET -> to == TypeKind.NAME ? value.toString() : ((Inet) value).formatWithMask();
                 default -> TextFormat.formatObject(source, value, context.getTimeZone());
             };
         }
@@ -228,6 +238,12 @@ public final class Casts {
             case String text when from == TypeKind.INTERNAL_CHAR -> text.isEmpty() ? 0L : (long) text.charAt(0);
             case String text -> parseText(target, TypeModifiers.addPadding(source, text), context);
             case Numeric numeric -> convertNumeric(target, numeric);
+            case Money money -> Numeric.of(MoneyFormat.fromType(source).toDecimal(money));
+            case Long integer when to == TypeKind.MONEY -> convertNumeric(target, Numeric.of(integer));
+            case Inet inet ->
+                to == TypeKind.CIDR
+                        ? inet.toNetwork(inet.maskLength())
+                        : inet.withAddress(inet.address(), inet.maskLength());
             case Double real -> Numeric.ofDouble(real, from == TypeKind.REAL ? 6 : 15);
             case JsonValue json -> to == TypeKind.JSON ? json.format() : convertJson(target, json);
             case ObjectIdentifier identifier ->
@@ -298,6 +314,9 @@ public final class Casts {
             throw new LivemirrorException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "cannot convert " + (value.isNaN() ? "NaN" : "infinity") + " to " + target.formatName());
+        }
+        if (target.kind() == TypeKind.MONEY) {
+            return MoneyFormat.fromType(target).roundDecimal(value.toBigDecimal());
         }
         BigInteger rounded =
                 value.toBigDecimal().setScale(0, RoundingMode.HALF_UP).unscaledValue();

@@ -38,6 +38,10 @@ public final class FunctionRegistry {
         DateTimeFields.register(registry);
         PeriodFunctions.register(registry);
         TextFunctions.register(registry);
+        CaseFunctions.register(registry);
+        EnumFunctions.register(registry);
+        MoneyOperators.register(registry);
+        NetworkFunctions.register(registry);
         LikeMatcher.register(registry);
         BinaryFunctions.register(registry);
         BitStringFunctions.register(registry);

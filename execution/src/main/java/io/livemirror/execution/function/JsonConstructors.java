@@ -6,6 +6,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.DateTimeText;
 import io.livemirror.core.type.JsonParser;
 import io.livemirror.core.type.JsonValue;
+import io.livemirror.core.type.ShapedArray;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
 import java.time.ZoneId;
@@ -50,9 +51,8 @@ public final class JsonConstructors {
             return String.valueOf(value);
         }
         if (value instanceof List<?> elements) {
-            return elements.stream()
-                    .map(element -> formatJson(type.getElementType(), element, zone))
-                    .collect(Collectors.joining(",", "[", "]"));
+            return ShapedArray.joinElements(
+                    elements, "[", "]", element -> formatJson(type.getElementType(), element, zone));
         }
         TypeKind kind = type.kind();
         String text = kind.getCategory() == 'D'

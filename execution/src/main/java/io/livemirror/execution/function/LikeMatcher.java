@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Utf8;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.Call;
+import io.livemirror.execution.function.regex.CharacterRules;
 import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -27,16 +29,19 @@ final class LikeMatcher {
 
     private final int lastSegmentCodePoints;
     private final boolean ignoresCase;
+    private final DataType textType;
     private final boolean endsWithEscape;
 
-    private LikeMatcher(String pattern, boolean ignoresCase) {
+    /** The collation of {@code textType} decides what {@code ignoresCase} means. */
+    private LikeMatcher(String pattern, boolean ignoresCase, DataType textType) {
+        this.textType = textType;
         this.ignoresCase = ignoresCase;
         List<byte[]> parts = new ArrayList<>();
         ByteArrayOutputStream segment = new ByteArrayOutputStream();
         boolean isEscaped = false;
-        for (byte value : pattern.getBytes(UTF_8)) {
+        for (byte value : (ignoresCase ? CaseFunctions.toLowerCase(textType, pattern) : pattern).getBytes(UTF_8)) {
             if (isEscaped || (value != '\\' && value != '%' && value != '_')) {
-                segment.write(foldCase(value));
+                segment.write(value);
             } else if (value == '_') {
                 segment.write(ANY_CHARACTER);
             } else if (value == '%') {
@@ -76,15 +81,17 @@ final class LikeMatcher {
     private static Kernel createKernel(Call call, EvaluationContext context) {
         boolean isNegated = call.name().startsWith("!");
         boolean ignoresCase = call.name().endsWith("*");
+        DataType textType = call.arguments().getFirst().type();
         if (RowKernels.findConstant(call, 1) instanceof String pattern) {
-            LikeMatcher matcher = new LikeMatcher(pattern, ignoresCase);
+            LikeMatcher matcher = new LikeMatcher(pattern, ignoresCase, textType);
             return RowKernels.fromSliceFunction(
                     (data, start, length) -> matcher.matchesText(data, start, start + length) != isNegated ? 1 : 0);
         }
         return RowKernels.fromRowFunction(
                         row -> {
                             byte[] text = row.getBytes(0);
-                            return new LikeMatcher(row.getString(1), ignoresCase).matchesText(text, 0, text.length)
+                            return new LikeMatcher(row.getString(1), ignoresCase, textType)
+                                            .matchesText(text, 0, text.length)
                                     != isNegated;
                         },
                         true)
@@ -118,6 +125,23 @@ final class LikeMatcher {
     }
 
     private boolean matchesText(byte[] data, int start, int end) {
+        if (ignoresCase && (!isAscii(data, start, end) || CharacterRules.fromType(textType) == CharacterRules.ICU)) {
+            byte[] lowered = CaseFunctions.toLowerCase(textType, new String(data, start, end - start, UTF_8))
+                    .getBytes(UTF_8);
+            return matchesBytes(lowered, 0, lowered.length);
+        }
+        return matchesBytes(data, start, end);
+    }
+
+    private static boolean isAscii(byte[] data, int start, int end) {
+        int union = 0;
+        for (int index = start; index < end; index++) {
+            union |= data[index];
+        }
+        return union >= 0;
+    }
+
+    private boolean matchesBytes(byte[] data, int start, int end) {
         int index = matchSegment(segments[0], data, start, end);
         if (segments.length == 1) {
             return index == end;

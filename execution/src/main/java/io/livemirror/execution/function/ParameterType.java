@@ -14,6 +14,7 @@ public sealed interface ParameterType {
         ANY,
         ANYELEMENT,
         ANYNONARRAY,
+        ANYENUM,
         ANYARRAY,
         ANYCOMPATIBLE,
         ANYCOMPATIBLEARRAY,

@@ -3,6 +3,7 @@ package io.livemirror.execution.function;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.Values;
+import io.livemirror.execution.function.regex.CharacterRules;
 import io.livemirror.execution.function.regex.Regex;
 import io.livemirror.execution.function.regex.RegexMatch;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RegexFunctions {
     private static final int MAX_CACHED_PATTERNS = 256;
     private static final int ALL_MATCHES = Integer.MAX_VALUE;
-    private static final Map<List<String>, Regex> PATTERNS = new ConcurrentHashMap<>();
+    private static final Map<List<Object>, Regex> PATTERNS = new ConcurrentHashMap<>();
 
     private RegexFunctions() {}
 
@@ -30,7 +31,7 @@ final class RegexFunctions {
             for (String type : List.of("text", "bpchar", "name")) {
                 registry.addFunction(
                         "%s(%s, text) bool".formatted(operator, type),
-                        row -> compilePattern(row.getString(1), operator.endsWith("*") ? "i" : "")
+                        row -> compilePattern(row, row.getString(1), operator.endsWith("*") ? "i" : "")
                                         .occursIn(row.getString(0))
                                 != operator.startsWith("!"));
             }
@@ -90,10 +91,10 @@ final class RegexFunctions {
                 List.of("int4", "int4", "int4", "text", "int4"),
                 "int4",
                 RegexFunctions::findPosition);
-        registry.addFunction("substring(text, text) text", row -> extractText(row.getString(0), row.getString(1)));
+        registry.addFunction("substring(text, text) text", row -> extractText(row, row.getString(1)));
         registry.addFunction(
                 "substring(text, text, text) text",
-                row -> extractText(row.getString(0), translateSimilarPattern(row.getString(1), row.getString(2))));
+                row -> extractText(row, translateSimilarPattern(row.getString(1), row.getString(2))));
     }
 
     private static void addOverloads(
@@ -113,20 +114,22 @@ final class RegexFunctions {
         }
     }
 
-    private static Regex compilePattern(String pattern, String flags) {
+    private static Regex compilePattern(Arguments row, String pattern, String flags) {
+        CharacterRules rules = CharacterRules.fromType(row.getType(0));
         if (PATTERNS.size() > MAX_CACHED_PATTERNS) {
             PATTERNS.clear();
         }
-        return PATTERNS.computeIfAbsent(List.of(pattern, flags), _ -> new Regex(pattern, flags));
+        return PATTERNS.computeIfAbsent(List.of(pattern, flags, rules), _ -> new Regex(pattern, flags, rules));
     }
 
     private static Regex compileGlobal(Arguments row, int flagsIndex) {
-        return compilePattern(row.getString(1), row.getString(flagsIndex, "").replace("g", ""));
+        return compilePattern(
+                row, row.getString(1), row.getString(flagsIndex, "").replace("g", ""));
     }
 
     /** Compiles the pattern of a function for which the option g is an error. */
     private static Regex compileSingle(Arguments row, int flagsIndex) {
-        return compilePattern(row.getString(1), row.getString(flagsIndex, ""));
+        return compilePattern(row, row.getString(1), row.getString(flagsIndex, ""));
     }
 
     /** Returns an optional integer argument, whose default is also its minimum. */
@@ -147,9 +150,9 @@ final class RegexFunctions {
                 .map(match -> Values.mapElements(groups, group -> match.findText((Integer) group)));
     }
 
-    private static @Nullable String extractText(String text, String pattern) {
-        Regex regex = compilePattern(pattern, "");
-        List<RegexMatch> matches = regex.findMatches(text, 0, 1);
+    private static @Nullable String extractText(Arguments row, String pattern) {
+        Regex regex = compilePattern(row, pattern, "");
+        List<RegexMatch> matches = regex.findMatches(row.getString(0), 0, 1);
         return matches.isEmpty() ? null : matches.getFirst().findText(Math.min(regex.getGroupCount(), 1));
     }
 

@@ -21,21 +21,14 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** String functions. Positions count code points, and letter case is ASCII only, as with {@code COLLATE "C"}. */
+/** String functions. Positions count code points. */
 final class TextFunctions {
     private TextFunctions() {}
 
     static void register(FunctionRegistry registry) {
         registerMeasures(registry);
         registerSlices(registry);
-        for (String name : List.of("lower", "casefold")) {
-            registry.addKernel(
-                    name + "(text) text",
-                    (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'A', 'Z'));
-        }
-        registry.addKernel(
-                "upper(text) text", (_, _) -> (arguments, rowCount) -> changeCase(arguments[0], rowCount, 'a', 'z'));
-        registry.addFunction("initcap(text) text", row -> capitalizeWords(row.getString(0)));
+
         registry.addKernel("||(text, text) text", (_, _) -> TextFunctions::concatenateVectors);
         registry.addFunction("||(text, anynonarray) text", row -> row.getString(0) + castToText(row, 1));
         registry.addFunction("||(anynonarray, text) text", row -> castToText(row, 0) + row.getString(1));
@@ -224,34 +217,6 @@ final class TextFunctions {
             }
         }
         return new BytesVector(data, starts, lengths, nulls);
-    }
-
-    private static BytesVector changeCase(ColumnVector input, int rowCount, char firstLetter, char lastLetter) {
-        BytesVector copy = concatenateVectors(new ColumnVector[] {input}, rowCount);
-        byte[] data = copy.data();
-        for (int index = 0; index < data.length; index++) {
-            // The bit that tells the cases apart is flipped if both differences are negative.
-            data[index] = (byte)
-                    (data[index] ^ (((firstLetter - 1 - data[index]) & (data[index] - lastLetter - 1)) >> 8 & 0x20));
-        }
-        return copy;
-    }
-
-    static boolean isAsciiLetter(int character) {
-        return (character | 0x20) >= 'a' && (character | 0x20) <= 'z';
-    }
-
-    private static String capitalizeWords(String text) {
-        char[] characters = text.toCharArray();
-        boolean isInWord = false;
-        for (int index = 0; index < characters.length; index++) {
-            char character = characters[index];
-            if (isAsciiLetter(character)) {
-                characters[index] = isInWord ? Character.toLowerCase(character) : Character.toUpperCase(character);
-            }
-            isInWord = isAsciiLetter(character) || (character >= '0' && character <= '9');
-        }
-        return new String(characters);
     }
 
     static String castToText(Arguments row, int index) {

@@ -2,6 +2,7 @@ package io.livemirror.execution.scan;
 
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.expression.ComparisonOperator;
@@ -70,7 +71,7 @@ final class KeyLookups {
 
     /** Returns the constant that {@code predicate} requires {@code column} to equal byte for byte, or null. */
     static byte @Nullable [] findEqualBytes(Expression predicate, int column, DataType type) {
-        boolean isComparedByBytes = switch (type.kind()) {
+        boolean isComparedByBytes = switch (ValueOrder.getEqualityType(type).kind()) {
             case TEXT, VARCHAR, UUID, BYTEA -> true;
             default -> false;
         };

@@ -165,7 +165,7 @@ class EvaluatorTest {
                         DataType.TEXT,
                         4,
                         createDictionary(codes, new boolean[] {false, true, false, false}, "a", "é b")))
-                .containsExactly("é B", "none", "A", "é B");
+                .containsExactly("É B", "none", "A", "É B");
         assertThat(evaluate(evaluator, DataType.TEXT, 4, createDictionary(codes, null, "x", "y")))
                 .containsExactly("Y", "X", "X", "Y");
     }

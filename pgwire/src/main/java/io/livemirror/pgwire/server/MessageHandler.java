@@ -3,6 +3,7 @@ package io.livemirror.pgwire.server;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NamedType;
 import io.livemirror.core.type.Utf8;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
@@ -106,7 +107,8 @@ final class MessageHandler {
         List<DataType> types = new ArrayList<>();
         for (int count = message.readUnsignedShort(); count > 0; count--) {
             int oid = message.readInt();
-            DataType type = oid == 0 ? DataType.UNKNOWN : DataType.findByOid(oid, -1);
+            // The context gives a parameter the definition of a source's type.
+            DataType type = oid == 0 || oid >= NamedType.FIRST_OID ? DataType.UNKNOWN : DataType.findByOid(oid, -1);
             if (type == null) {
                 throw LivemirrorException.createUnsupported(
                         "the parameter type with OID " + Integer.toUnsignedString(oid));

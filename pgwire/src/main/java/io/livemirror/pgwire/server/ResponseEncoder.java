@@ -2,6 +2,7 @@ package io.livemirror.pgwire.server;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.scheduler.ThreadPriority;
@@ -117,7 +118,8 @@ final class ResponseEncoder implements ResultReceiver {
             message.putString(column.name());
             message.putInt(0); // The OID of the column's table, and its number there, are not tracked.
             message.putShort(0);
-            message.putInt(column.type().getOid());
+            // A client that knows an opaque type could ask for its binary format, so the result is declared as text.
+            message.putInt((column.type().kind() == TypeKind.OPAQUE ? DataType.TEXT : column.type()).getOid());
             message.putShort(column.type().kind().getLength());
             message.putInt(column.type().getTypeModifier());
             message.putShort(format.isBinary()[columnIndex] ? 1 : 0);

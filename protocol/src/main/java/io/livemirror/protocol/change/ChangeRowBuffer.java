@@ -100,8 +100,8 @@ final class ChangeRowBuffer {
     private void writeColumn(int position, BatchOutput output) {
         ColumnSchema column = columns[position];
         output.writeUnsigned(column.id());
-        output.writeUnsigned(column.type().getOid());
-        output.writeSigned(column.type().getTypeModifier());
+        output.writeUnsigned(column.type().getStoredType().getOid());
+        output.writeSigned(column.type().getStoredType().getTypeModifier());
         int stateUnion = 0;
         for (int rowIndex = 0, offset = position; rowIndex < rowCount; rowIndex++, offset += columns.length) {
             columnValues[rowIndex] = values[offset];

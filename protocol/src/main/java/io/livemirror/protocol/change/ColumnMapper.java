@@ -71,13 +71,15 @@ final class ColumnMapper {
     }
 
     private SentColumn mapColumn(SentColumn sent, ColumnSchema column, int rowCount) {
+        DataType storedType = column.type().getStoredType();
         if (validates) {
             validateAbsentValues(sent, column, rowCount);
-            if (!ColumnPrechecks.isKnownValid(sent.type(), sent.vector(), rowCount)) {
-                validateValues(sent, column, rowCount);
+            DataType valueType = sent.type().equals(storedType) ? column.type() : sent.type();
+            if (!ColumnPrechecks.isKnownValid(valueType, sent.vector(), rowCount)) {
+                validateValues(new SentColumn(sent.id(), valueType, sent.vector(), sent.omitted()), column, rowCount);
             }
         }
-        if (sent.type().equals(column.type())) {
+        if (sent.type().equals(storedType)) {
             return sent;
         }
         if (sentVersion >= schema.version()) {
@@ -87,7 +89,7 @@ final class ColumnMapper {
         // A real is held as its exact double, which is also what PostgreSQL's widening cast gives.
         DataType textType = sent.type().kind() == TypeKind.REAL ? DataType.DOUBLE : sent.type();
         ColumnVector widened = parseVector(
-                column.type(),
+                storedType,
                 rowCount,
                 sent.vector().nulls(),
                 rowIndex -> sent.vector().isNull(rowIndex) || sent.isOmitted(rowIndex)
@@ -113,7 +115,7 @@ final class ColumnMapper {
             hasUpdate |= omitted[rowIndex];
         }
         boolean[] nulls = column.defaultText() == null ? isInsert : null;
-        ColumnVector vector = parseVector(column.type(), rowCount, nulls, _ -> column.defaultText());
+        ColumnVector vector = parseVector(column.type().getStoredType(), rowCount, nulls, _ -> column.defaultText());
         return new SentColumn(column.id(), column.type(), vector, hasUpdate ? omitted : null);
     }
 

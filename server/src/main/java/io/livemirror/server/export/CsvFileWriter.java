@@ -3,6 +3,7 @@ package io.livemirror.server.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NamedType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
@@ -67,7 +68,7 @@ final class CsvFileWriter implements BatchFileWriter {
                 appendValue(
                         text,
                         TextFormat.format(type, vector, rowIndex, ZoneOffset.UTC),
-                        type.kind().isString());
+                        type.kind().isString() || type.details() instanceof NamedType);
             }
             appendSeparator(text, index);
         }

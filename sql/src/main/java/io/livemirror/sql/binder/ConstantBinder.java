@@ -12,6 +12,7 @@ import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the types and the constant expressions of statements that are not queries. */
@@ -39,6 +40,15 @@ public final class ConstantBinder {
         DataType type = BindingErrors.runAtPosition(
                 name.position(), () -> TypeNames.resolveType(name.name(), name.modifiers()));
         return name.isArray() ? DataType.ofArray(type) : type;
+    }
+
+    /** Resolves a name in a query, which can also be that of a source's type, which {@code sourceTypes} finds by schema and name. */
+    public static DataType resolveType(
+            TypeName name, BiFunction<@Nullable String, String, @Nullable DataType> sourceTypes) {
+        DataType type = TypeNames.isBuiltIn(name.name()) && !name.name().equals("money")
+                ? null
+                : sourceTypes.apply(name.schemaName(), name.name());
+        return type == null ? resolveType(name) : name.isArray() ? DataType.ofArray(type) : type;
     }
 
     /** Binds a column default or an argument of EXECUTE, and converts it to {@code type} as an assignment does. */

@@ -2,7 +2,9 @@ package io.livemirror.sql.binder;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.TypeNames;
 import io.livemirror.execution.expression.Coercions;
@@ -11,6 +13,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Locales;
 import io.livemirror.execution.function.BitStringFunctions;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.ExpressionNode.ArrayComparison;
@@ -41,14 +44,11 @@ import io.livemirror.sql.ast.ExpressionNode.TestKind;
 import io.livemirror.sql.ast.ExpressionNode.ValueKeyword;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */
 record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
-    private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
 
     ExpressionBinder withClause(Clause newClause) {
         return new ExpressionBinder(context, scope, newClause);
@@ -92,6 +92,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     List<NamedColumn> bindFields(ExpressionNode node) {
         NamedColumn column = bindColumn(node);
         if (column.fields().isEmpty()) {
+            column.value().type().refuseIfOpaque("field selection");
             throw BindingErrors.createError(
                     SqlState.WRONG_OBJECT_TYPE,
                     node.position(),
@@ -128,9 +129,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
             case Collate collate -> bindCollate(collate);
             case Case conditional -> new ConditionalBinder(this).bindCase(conditional);
             case ArrayConstructor array -> ExpressionResolver.resolveArray(bindExpressions(array.elements()), null);
-            case Subscript subscript ->
-                ExpressionResolver.resolveSubscript(
-                        bindExpression(subscript.operand()), bindExpression(subscript.index()));
+            case Subscript subscript -> bindSubscripts(subscript);
             case Slice slice ->
                 ExpressionResolver.resolveSlice(
                         bindExpression(slice.operand()),
@@ -186,6 +185,12 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
             List<Expression> fields = test.operand() instanceof Row
                     ? bindRow(test.operand())
                     : getFieldValues(bindColumn(test.operand()));
+            if (!(test.operand() instanceof Row)
+                    && fields.size() == 1
+                    && fields.getFirst().type().details() instanceof OpaqueType opaque
+                    && opaque.composite()) {
+                return RecordArguments.createNullTest(fields.getFirst(), test.negated());
+            }
             return Expressions.combineConjuncts(fields.stream()
                     .map(field -> negator.apply(
                             new Expression.IsNull(field instanceof Literal ? Coercions.resolveUnknown(field) : field)))
@@ -232,7 +237,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     }
 
     private Expression bindCast(Cast cast) {
-        DataType type = ConstantBinder.resolveType(cast.type());
+        DataType type = ConstantBinder.resolveType(cast.type(), context.getLookup()::findSourceType);
         if (cast.operand() instanceof ArrayConstructor array && type.kind() == TypeKind.ARRAY) {
             List<Expression> elements = bindExpressions(array.elements()).stream()
                     .map(element -> Coercions.castExplicitly(element, type.getElementType()))
@@ -250,22 +255,44 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         // PostgreSQL reports an invalid literal at the literal, and an impossible cast at the cast.
         return BindingErrors.runAtPosition(
                 operand.type().kind() == TypeKind.UNKNOWN ? cast.operand().position() : cast.position(),
-                () -> Coercions.castExplicitly(operand, type));
+                () -> Coercions.castExplicitly(
+                        operand, type.withCollation(operand.type().findCollation())));
     }
 
     private Expression bindCollate(Collate collate) {
-        Expression operand = bindExpression(collate.operand());
-        if (!BYTE_ORDER_COLLATIONS.contains(collate.collation())) {
+        Expression operand = Coercions.resolveUnknown(bindExpression(collate.operand()));
+        Collation collation = Collation.findByName(collate.collation());
+        if (collation == null) {
             throw LivemirrorException.createUnsupported("collation \"" + collate.collation() + "\"");
         }
-        TypeKind kind = Objects.requireNonNullElse(
-                operand.type().elementKind(), operand.type().kind());
-        if (!kind.isString() && kind != TypeKind.UNKNOWN) {
+        operand.type().refuseIfOpaque("COLLATE");
+        if (!operand.type().getScalarKind().isString()) {
             throw new LivemirrorException(
                     SqlState.DATATYPE_MISMATCH,
                     "collations are not supported by type " + operand.type().formatName());
         }
-        return operand;
+        return Locales.applyCollation(operand, collation);
+    }
+
+    /** Consecutive subscripts select one element of an array, or descend through a jsonb value. */
+    private Expression bindSubscripts(Subscript last) {
+        List<ExpressionNode> indexNodes = new ArrayList<>();
+        ExpressionNode operand = last;
+        while (operand instanceof Subscript subscript) {
+            indexNodes.addFirst(subscript.index());
+            operand = subscript.operand();
+        }
+        Expression value = bindExpression(operand);
+        List<Expression> indexes = bindExpressions(indexNodes);
+        if (value.type().kind() == TypeKind.ARRAY && indexes.size() > 1) {
+            return ExpressionResolver.resolveSubscripts(value, indexes);
+        }
+        for (Expression index : indexes) {
+            value = ExpressionResolver.resolveSubscript(value, index);
+            context.expressionSizes.checkSize(value);
+            context.parameters.inferFromOperands(value);
+        }
+        return value;
     }
 
     private Expression bindBound(@Nullable ExpressionNode node, int defaultIndex) {

@@ -17,8 +17,14 @@ final class RecordArguments {
             Set.of("count", "to_json", "row_to_json", "to_jsonb", "json_agg", "jsonb_agg");
 
     /** The types whose equal values are not exactly those with equal {@code jsonb} forms. */
-    private static final Set<TypeKind> INEXACT_KEY_KINDS =
-            Set.of(TypeKind.INTERVAL, TypeKind.JSON, TypeKind.JSONB, TypeKind.ARRAY, TypeKind.CHAR);
+    private static final Set<TypeKind> INEXACT_KEY_KINDS = Set.of(
+            TypeKind.INTERVAL,
+            TypeKind.JSON,
+            TypeKind.JSONB,
+            TypeKind.ARRAY,
+            TypeKind.CHAR,
+            TypeKind.CITEXT,
+            TypeKind.OPAQUE);
 
     /** PostgreSQL's {@code json_agg} starts a new line before each row but the first. */
     private static final String ROW_PREFIX = "\n ";
@@ -73,6 +79,15 @@ final class RecordArguments {
             }
         }
         return ExpressionResolver.resolveFunction("jsonb_build_array", fields);
+    }
+
+    /** Tests whether all the fields of a composite value are null, or none is. In its text a null field is empty. */
+    static Expression createNullTest(Expression composite, boolean isNegated) {
+        String field = "(?:\"[^\"]*\"|[^\",])+";
+        String pattern = isNegated ? "^\\(" + field + "(?:," + field + ")*\\)$" : "^\\(,*\\)$";
+        Expression matches = ExpressionResolver.resolveOperator(
+                "~", Coercions.castExplicitly(composite, DataType.TEXT), Literal.ofText(pattern));
+        return new Expression.Coalesce(List.of(matches, Literal.ofBoolean(!isNegated)), DataType.BOOLEAN);
     }
 
     private static Expression convertToJsonText(Expression value) {

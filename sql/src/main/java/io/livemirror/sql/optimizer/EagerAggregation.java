@@ -3,6 +3,7 @@ package io.livemirror.sql.optimizer;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
@@ -124,7 +125,7 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
     /** Grouping merges values such as 1.0 and 1.00, which an expression above it could tell apart. */
     private static boolean hasOneFormPerValue(DataType type) {
         return (type.getPhysicalType() == PhysicalType.LONG && !type.kind().isFloatingPoint())
-                || type.kind() == TypeKind.TEXT
+                || ValueOrder.getEqualityType(type).kind() == TypeKind.TEXT
                 || type.kind() == TypeKind.VARCHAR
                 || type.kind() == TypeKind.UUID;
     }

@@ -74,6 +74,9 @@ final class PrimaryParser {
         tokens.expect(":");
         ExpressionNode upper = tokens.isAt("]") ? null : expressions.parseExpression();
         tokens.expect("]");
+        if (operand instanceof Subscript || tokens.isAt("[")) {
+            throw tokens.createUnsupported("a slice of several dimensions");
+        }
         return new Slice(operand, lower, upper, position);
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.sql.parser;
 
+import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.TypeName;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +29,7 @@ final class TypeParser {
             tokens.expect("]");
             isArray = true;
         }
-        return new TypeName(type.name(), type.modifiers(), isArray, type.position());
+        return new TypeName(type.schemaName(), type.name(), type.modifiers(), isArray, type.position());
     }
 
     boolean isAtIntervalField() {
@@ -46,10 +47,12 @@ final class TypeParser {
         int position = tokens.getPosition();
         boolean isKeyword =
                 tokens.isAtKind(Token.Kind.WORD) && !tokens.peekToken(1).is(".");
-        String name = tokens.readQualifiedName().name();
+        QualifiedName qualified = tokens.readQualifiedName();
+        String name = qualified.name();
         if (!isKeyword) {
             // The keyword char means bpchar, but the identifier is the single-byte type.
-            return new TypeName(name.equals("char") ? "\"char\"" : name, parseModifiers(), false, position);
+            return new TypeName(
+                    qualified.schemaName(), name.equals("char") ? "\"char\"" : name, parseModifiers(), false, position);
         }
         name = switch (name) {
             case "int", "integer" -> "int4";
@@ -82,7 +85,7 @@ final class TypeParser {
             }
             default -> {}
         }
-        return new TypeName(name, modifiers, false, position);
+        return new TypeName(null, name, modifiers, false, position);
     }
 
     private List<Integer> parseModifiers() {

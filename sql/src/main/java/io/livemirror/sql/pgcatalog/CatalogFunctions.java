@@ -8,8 +8,6 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.FunctionProvider;
 import io.livemirror.execution.function.FunctionRegistry;
 import io.livemirror.execution.function.PostgresNames;
-import io.livemirror.sql.binder.ConstantBinder;
-import io.livemirror.sql.parser.SqlParser;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -112,7 +110,10 @@ public final class CatalogFunctions implements FunctionProvider {
                     },
                     "to_%1$s(text) %1$s".formatted(kind.getCatalogName()));
         }
-        addFunction(registry, (_, arguments) -> findType((String) arguments.getFirst()), "to_regtype(text) regtype");
+        addFunction(
+                registry,
+                (session, arguments) -> findType(session, (String) arguments.getFirst()),
+                "to_regtype(text) regtype");
         addFunction(
                 registry,
                 (session, arguments) -> {
@@ -132,7 +133,9 @@ public final class CatalogFunctions implements FunctionProvider {
         }
         registry.addSessionFunction(
                 "format_type(oid, int4) text",
-                (_, arguments) -> arguments[0] instanceof Long oid ? formatType(oid, (Long) arguments[1]) : null);
+                (context, arguments) -> arguments[0] instanceof Long oid
+                        ? formatType(context.getService(CatalogSession.class), oid, (Long) arguments[1])
+                        : null);
     }
 
     private static void registerDefinitionFunctions(FunctionRegistry registry) {
@@ -250,18 +253,17 @@ public final class CatalogFunctions implements FunctionProvider {
                         table.getKeyAttributes().get((int) keyNumber - 1).name());
     }
 
-    private static String formatType(long oid, @Nullable Long modifier) {
-        DataType type = DataType.findByOid((int) oid, modifier == null ? -1 : modifier.intValue());
+    private static String formatType(CatalogSession session, long oid, @Nullable Long modifier) {
+        DataType type = session.getMetadata().findType(oid, modifier == null ? -1 : modifier.intValue());
         if (type == null) {
             return oid == 0 ? "-" : "???";
         }
         return modifier == null ? type.formatName() : TypeRows.formatType(type);
     }
 
-    private static @Nullable ObjectIdentifier findType(String name) {
+    private static @Nullable ObjectIdentifier findType(CatalogSession session, String name) {
         try {
-            DataType type =
-                    ConstantBinder.resolveType(SqlParser.parseTypeName(name)).removeModifiers();
+            DataType type = new ObjectNames(session).resolveType(name).removeModifiers();
             return new ObjectIdentifier(type.getOid(), type.formatName());
         } catch (LivemirrorException exception) {
             if (exception.getSqlState() == SqlState.SYNTAX_ERROR) {

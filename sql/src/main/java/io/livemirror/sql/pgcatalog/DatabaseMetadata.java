@@ -1,10 +1,17 @@
 package io.livemirror.sql.pgcatalog;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NamedType;
+import io.livemirror.core.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The schemas, relations and roles of one catalog version, with their OIDs. */
@@ -30,6 +37,7 @@ public final class DatabaseMetadata {
     private final List<RelationMetadata> relations;
     private final Map<Long, RelationMetadata> relationsByOid = new HashMap<>();
     private final Map<List<String>, Long> classOidsByName = new HashMap<>();
+    private final Map<Long, DataType> sourceTypesByOid = new TreeMap<>();
     private final List<Role> roles;
     private final Role owner;
 
@@ -40,7 +48,18 @@ public final class DatabaseMetadata {
         this.relations = List.copyOf(relations);
         this.roles = List.copyOf(roles);
         this.owner = roles.stream().filter(Role::isSuperuser).findFirst().orElseThrow();
-        for (String name : schemaNames) {
+        Set<String> allSchemaNames = new LinkedHashSet<>(schemaNames);
+        for (RelationMetadata relation : relations) {
+            for (RelationMetadata.Attribute attribute : relation.attributes()) {
+                if (attribute.type().details() instanceof NamedType named) {
+                    sourceTypesByOid.put(
+                            (long) named.computeOid(),
+                            DataType.of(attribute.type().getScalarKind()).withDetails(named));
+                    allSchemaNames.add(named.schemaName());
+                }
+            }
+        }
+        for (String name : allSchemaNames) {
             // A schema has no id, so a hash keeps its OID the same on every node and across unrelated DDL.
             long oid = FIXED_SCHEMA_OIDS.getOrDefault(
                     name, FIRST_HASHED_OID + Math.floorMod(name.hashCode(), FIRST_HASHED_OID / 2));
@@ -79,6 +98,29 @@ public final class DatabaseMetadata {
 
     List<RelationMetadata> getRelations() {
         return relations;
+    }
+
+    /** Returns the enums and opaque types that columns have. */
+    Collection<DataType> getSourceTypes() {
+        return sourceTypesByOid.values();
+    }
+
+    @Nullable
+    DataType findType(long oid, int modifier) {
+        DataType element = sourceTypesByOid.get(oid - 1);
+        return element != null && element.kind() == TypeKind.ENUM
+                ? DataType.ofArray(element)
+                : sourceTypesByOid.containsKey(oid)
+                        ? sourceTypesByOid.get(oid)
+                        : DataType.findByOid((int) oid, modifier);
+    }
+
+    @Nullable
+    DataType findSourceType(@Nullable String schemaName, String name) {
+        return getSourceTypes().stream()
+                .filter(type -> type.details() instanceof NamedType named && named.hasName(schemaName, name))
+                .findFirst()
+                .orElse(null);
     }
 
     @Nullable

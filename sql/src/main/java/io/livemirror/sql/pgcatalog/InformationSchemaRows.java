@@ -138,18 +138,21 @@ final class InformationSchemaRows {
 
     private VirtualRow describeColumn(RelationMetadata relation, Attribute attribute, int position) {
         DataType type = attribute.type();
-        TypeKind elementKind = type.elementKind();
+        boolean isBuiltIn =
+                TypeRows.getSchemaName(type).equals(PgCatalog.SCHEMA_NAME) && type.kind() != TypeKind.CITEXT;
         VirtualRow row = identifyTable(relation)
                 .setValue("column_name", attribute.name())
                 .setValue("ordinal_position", position)
                 .setValue("column_default", attribute.formatDefault())
                 .setValue("is_nullable", attribute.nullable() ? "YES" : "NO")
-                .setValue("data_type", elementKind == null ? type.kind().getSqlName() : "ARRAY")
-                .setValue("udt_catalog", metadata.getDatabaseName())
-                .setValue("udt_schema", PgCatalog.SCHEMA_NAME)
                 .setValue(
-                        "udt_name",
-                        elementKind == null ? type.kind().getCatalogName() : "_" + elementKind.getCatalogName())
+                        "data_type",
+                        type.kind() == TypeKind.ARRAY
+                                ? "ARRAY"
+                                : isBuiltIn ? type.removeModifiers().formatName() : "USER-DEFINED")
+                .setValue("udt_catalog", metadata.getDatabaseName())
+                .setValue("udt_schema", TypeRows.getSchemaName(type))
+                .setValue("udt_name", TypeRows.getTypeName(type))
                 .setValue("dtd_identifier", Integer.toString(position))
                 .setValues("NO", "is_self_referencing", "is_identity", "identity_cycle", "is_updatable")
                 .setValue("is_generated", "NEVER");

@@ -2,8 +2,11 @@ package io.livemirror.sql.pgcatalog;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.PostgresNames;
+import io.livemirror.sql.binder.ConstantBinder;
+import io.livemirror.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +37,10 @@ public final class ObjectNames {
 
     /** Returns the name, qualified only if the search path does not find it, or null if there is no such object. */
     public @Nullable String findName(TypeKind kind, long oid) {
+        if (kind == TypeKind.REGTYPE) {
+            DataType type = metadata.findType(oid, -1);
+            return type == null ? null : type.formatName();
+        }
         if (kind == TypeKind.REGCLASS) {
             RelationMetadata relation = metadata.findRelation(oid);
             if (relation == null) {
@@ -55,8 +62,15 @@ public final class ObjectNames {
                 .orElse(null);
     }
 
+    DataType resolveType(String text) {
+        return ConstantBinder.resolveType(SqlParser.parseTypeName(text), metadata::findSourceType);
+    }
+
     @Nullable
     Long findOid(TypeKind kind, String text) {
+        if (kind == TypeKind.REGTYPE) {
+            return (long) resolveType(text).getOid();
+        }
         List<String> parts = Identifiers.parseName(text, true);
         String name = parts.getLast();
         return switch (kind) {

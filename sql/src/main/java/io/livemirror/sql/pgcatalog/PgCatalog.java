@@ -41,10 +41,9 @@ public final class PgCatalog {
             case "pg_views" -> relations.listViews();
             case "pg_stat_user_tables" -> relations.listTableStatistics();
             case "pg_am" -> RelationRows.listAccessMethods();
-            case "pg_type" ->
-                TypeRows.listTypes(session.getMetadata().getOwner().oid());
-            case "pg_collation" ->
-                TypeRows.listCollations(session.getMetadata().getOwner().oid());
+            case "pg_type" -> TypeRows.listTypes(session.getMetadata());
+            case "pg_enum" -> TypeRows.listEnumLabels(session.getMetadata());
+            case "pg_collation" -> TypeRows.listCollations(session.getMetadata());
             case "pg_namespace" -> server.listNamespaces();
             case "pg_database" -> server.listDatabases();
             case "pg_tablespace" -> server.listTablespaces();

@@ -1,5 +1,6 @@
 package io.livemirror.sql.planner;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
@@ -20,6 +21,7 @@ final class PlanDependencies {
     private static final double MAX_ROW_COUNT_RATIO = 2;
 
     private final Map<Request, @Nullable Relation> relations = new HashMap<>();
+    private final Map<Request, @Nullable DataType> sourceTypes = new HashMap<>();
     private final Map<Integer, Long> rowCounts = new HashMap<>();
     private boolean hasSingleSource;
 
@@ -35,6 +37,13 @@ final class PlanDependencies {
                 Relation relation = lookup.findRelation(schemaName, name);
                 relations.put(new Request(views, schemaName, name), relation);
                 return relation;
+            }
+
+            @Override
+            public @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
+                DataType type = lookup.findSourceType(schemaName, name);
+                sourceTypes.put(new Request(List.of(), schemaName, name), type);
+                return type;
             }
 
             @Override
@@ -68,6 +77,12 @@ final class PlanDependencies {
             }
             if (!Objects.equals(
                     viewLookup.findRelation(entry.getKey().schemaName, entry.getKey().name), entry.getValue())) {
+                return false;
+            }
+        }
+        for (Map.Entry<Request, @Nullable DataType> entry : sourceTypes.entrySet()) {
+            if (!Objects.equals(
+                    lookup.findSourceType(entry.getKey().schemaName, entry.getKey().name), entry.getValue())) {
                 return false;
             }
         }

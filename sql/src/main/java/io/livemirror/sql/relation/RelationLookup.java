@@ -1,5 +1,6 @@
 package io.livemirror.sql.relation;
 
+import io.livemirror.core.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /** One session's view of the catalog while a statement is planned. */
@@ -7,6 +8,14 @@ public interface RelationLookup {
     /** Returns the relation, or null. A null {@code schemaName} is resolved through the session's search path. */
     @Nullable
     Relation findRelation(@Nullable String schemaName, String name);
+
+    /**
+     * Returns the enum or opaque type with this name that a table uses, or null. For {@code money} it returns that type with
+     * the format of the tables' columns.
+     */
+    default @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
+        return null;
+    }
 
     /** Returns the lookup for the names in the definition of {@code view}, which must not depend on its reader. */
     default RelationLookup getViewLookup(Relation.View view) {

@@ -90,7 +90,8 @@ public final class KeyCoder {
     public ColumnVector[] normalizeKeys(ColumnVector[] keyColumns, int rowCount) {
         ColumnVector[] normalized = new ColumnVector[keyColumns.length];
         for (int index = 0; index < normalized.length; index++) {
-            ColumnVector vector = ValueOrder.toKeyVector(columns.get(index).type(), keyColumns[index], rowCount);
+            ColumnVector vector =
+                    ValueOrder.toKeyVector(columns.get(index).type().getStoredType(), keyColumns[index], rowCount);
             normalized[index] = vector instanceof LongVector ? vector : Vectors.toBytes(vector, rowCount);
         }
         return normalized;
@@ -183,7 +184,7 @@ public final class KeyCoder {
     private boolean hasKeyValues(RowData data, int rowIndex, ColumnVector[] keys, int keyIndex) {
         for (int index = 0; index < keys.length; index++) {
             ColumnSchema column = columns.get(index);
-            if (ValueOrder.isIdentity(column.type())) {
+            if (ValueOrder.isIdentity(column.type().getStoredType())) {
                 if (!data.getAdaptedColumn(column).equalsValue(rowIndex, keys[index], keyIndex)) {
                     return false;
                 }
@@ -192,7 +193,10 @@ public final class KeyCoder {
             VectorBuffer stored = new VectorBuffer(column.type());
             data.getAdaptedColumn(column).decodeRange(rowIndex, 1, stored);
             if (!hasEqualValues(
-                    ValueOrder.toKeyVector(column.type(), stored.toVector(), 1), 0, keys[index], keyIndex)) {
+                    ValueOrder.toKeyVector(column.type().getStoredType(), stored.toVector(), 1),
+                    0,
+                    keys[index],
+                    keyIndex)) {
                 return false;
             }
         }

@@ -72,7 +72,7 @@ public final class RowConverter {
 
     private static Parser selectParser(int sourceTypeOid, DataType type) {
         DataType sourceType = DataType.findByOid(sourceTypeOid, -1);
-        return switch (type.kind()) {
+        return switch (type.getStoredType().kind()) {
             case BOOLEAN -> Parser.BOOLEAN;
             case SMALLINT, INTEGER, BIGINT -> Parser.INTEGER;
             case TEXT, VARCHAR -> Parser.TEXT;

@@ -11,6 +11,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.ddl.SourceStatements;
 import io.livemirror.definition.ddl.TableEditor;
 import io.livemirror.definition.ddl.TypeWidening;
@@ -186,6 +187,19 @@ public final class TableReconciler {
         if (mirrored != null && !TypeWidening.isWidening(column.type(), mirrored.type())) {
             editor.widenColumn(mirrored.name(), column.type());
         }
+        mirrored = findColumn(columnId);
+        if (mirrored != null) {
+            boolean isChanged = old == null || !old.type().equals(column.type());
+            editor.widenColumn(
+                    mirrored.name(),
+                    ColumnTypeMerger.mergeTypes(
+                            mirrored.type(),
+                            isChanged
+                                    ? List.of(column.type())
+                                    : mirrored.type().kind() == TypeKind.OPAQUE
+                                            ? List.of()
+                                            : List.of(mirrored.type(), column.type())));
+        }
     }
 
     private void validateMapping(TableSchema schema) {
@@ -225,7 +239,9 @@ public final class TableReconciler {
 
     /** Returns the value in the text that a mirrored column of {@code type} stores as its default. */
     private static @Nullable String formatMissingValue(PublishedColumn column, DataType type) {
-        if (column.missingValue() == null || !TypeWidening.isWidening(column.type(), type)) {
+        if (column.missingValue() == null
+                || type.getStoredType().kind() == TypeKind.TEXT
+                || !TypeWidening.isWidening(column.type(), type)) {
             return column.missingValue();
         }
         DataType inputType = column.type().equals(DataType.REAL) ? DataType.REAL : type;

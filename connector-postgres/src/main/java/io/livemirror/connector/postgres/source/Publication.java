@@ -84,7 +84,7 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
     private static final String COLUMNS_QUERY = PUBLISHED_RELATIONS + """
             , typed AS (
                 SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text AS row_version,
-                       CASE WHEN a.atthasmissing THEN (a.attmissingval::text::text[])[1] END AS missing_value,
+                       CASE WHEN a.atthasmissing THEN regexp_replace(substring(a.attmissingval::text FROM '^\\{"?((?:[^"\\\\]|\\\\.)*)'), '\\\\(.)', '\\1', 'g') END AS missing_value,
                        a.atttypid AS base_oid, a.atttypmod AS base_modifier, a.attcollation
                 FROM publication p CROSS JOIN published LEFT JOIN listed l ON l.oid = published.oid
                 JOIN pg_attribute a ON a.attrelid = published.oid AND a.attnum > 0 AND NOT a.attisdropped

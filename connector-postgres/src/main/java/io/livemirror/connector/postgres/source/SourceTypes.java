@@ -1,17 +1,142 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
+import io.livemirror.core.type.MoneyFormat;
+import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.TypeKind;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the types of a source's columns to the types that mirror them. An instance serves one reading of the catalog. */
 public final class SourceTypes {
-    public SourceTypes(SourceConnection connection) {}
+    /** Reads the types of users' columns, and those that they are domains or arrays of. */
+    private static final String TYPES_QUERY = """
+            WITH RECURSIVE used(oid) AS (
+                SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+                UNION
+                SELECT unnest(ARRAY[typbasetype, typelem]) FROM used JOIN pg_type USING (oid))
+            SELECT t.oid::int4, nspname, typname, typtype, typbasetype::int4, typtypmod,
+                   CASE WHEN typoutput = 'array_out'::regproc THEN typelem::int4 END AS element_oid,
+                   CASE WHEN nspname = 'public' THEN substr(format_type(t.oid, NULL), length('public.') + 1)
+                        ELSE format_type(t.oid, NULL) END AS sql_name,
+                   ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder) AS labels
+            FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace""";
+
+    private static final String COLLATION_QUERY = """
+            SELECT CASE WHEN collnamespace = 'pg_catalog'::regnamespace THEN collname::text ELSE '' END, collisdeterministic
+            FROM pg_collation WHERE oid = ?::int4::oid""";
+
+    private static final int DEFAULT_COLLATION_OID = 100;
+
+    private final SourceConnection connection;
+    private final Map<Integer, TypeRow> typesByOid = new HashMap<>();
+    private final Map<Integer, CollationRow> collationsByOid = new HashMap<>();
+    private @Nullable DataType moneyType;
+
+    private record TypeRow(
+            int oid,
+            OpaqueType names,
+            int baseOid,
+            int baseModifier,
+            int elementOid,
+            @Nullable List<String> labels) {}
+
+    private record CollationRow(String name, boolean isDeterministic) {}
+
+    public SourceTypes(SourceConnection connection) {
+        this.connection = connection;
+    }
 
     /** Takes a column's {@code atttypid} or its base type, the modifier of that type, and {@code attcollation}. */
     public DataType mapType(int oid, int modifier, int collationOid) throws SQLException {
-        DataType type = Objects.requireNonNullElse(DataType.findByOid(oid, modifier), DataType.TEXT);
-        return type.kind().isColumnKind() ? type : type.kind() == TypeKind.OID ? DataType.BIGINT : DataType.TEXT;
+        DataType type = mapType(oid, modifier);
+        if (type.kind() == TypeKind.OID) {
+            return DataType.BIGINT;
+        }
+        if (collationOid == 0
+                || collationOid == DEFAULT_COLLATION_OID
+                || !type.getScalarKind().isString()) {
+            return type;
+        }
+        CollationRow collation = collationsByOid.get(collationOid);
+        if (collation == null) {
+            collation = connection
+                    .queryRows(
+                            COLLATION_QUERY, row -> new CollationRow(row.getString(1), row.getBoolean(2)), collationOid)
+                    .getFirst();
+            collationsByOid.put(collationOid, collation);
+        }
+        return collation.isDeterministic
+                ? type.withCollation(Collation.findByName(collation.name))
+                : OpaqueType.createUnnamed(type.formatName() + " with a nondeterministic collation");
+    }
+
+    private DataType mapType(int oid, int modifier) throws SQLException {
+        DataType builtIn = DataType.findByOid(oid, modifier);
+        if (builtIn != null && (builtIn.getScalarKind().isColumnKind() || builtIn.kind() == TypeKind.OID)) {
+            return builtIn.getScalarKind() == TypeKind.MONEY
+                    ? builtIn.withDetails(readMoneyType().details())
+                    : builtIn;
+        }
+        TypeRow row = readType(oid);
+        OpaqueType names = row.names;
+        if (row.baseOid != 0) {
+            return mapType(row.baseOid, row.baseModifier);
+        } else if (row.elementOid != 0) {
+            DataType element = mapType(row.elementOid, modifier);
+            return element.kind().isColumnKind() && element.kind() != TypeKind.OPAQUE
+                    ? DataType.ofArray(element)
+                    : names.toType();
+        } else if (row.labels != null) {
+            return DataType.of(TypeKind.ENUM)
+                    .withDetails(new EnumType(names.schemaName(), names.name(), names.sqlName(), row.labels));
+        }
+        return names.name().equals("citext") && !names.composite() ? DataType.of(TypeKind.CITEXT) : names.toType();
+    }
+
+    private TypeRow readType(int oid) throws SQLException {
+        if (!typesByOid.containsKey(oid)) {
+            connection.queryRows(TYPES_QUERY, SourceTypes::readTypeRow).forEach(row -> typesByOid.put(row.oid, row));
+        }
+        return Objects.requireNonNull(typesByOid.get(oid), () -> "the source has no type with OID " + oid);
+    }
+
+    private static TypeRow readTypeRow(ResultSet row) throws SQLException {
+        String typeClass = row.getString("typtype");
+        return new TypeRow(
+                row.getInt("oid"),
+                new OpaqueType(
+                        row.getString("nspname"),
+                        row.getString("typname"),
+                        row.getString("sql_name"),
+                        typeClass.equals("c")),
+                row.getInt("typbasetype"),
+                row.getInt("typtypmod"),
+                row.getInt("element_oid"),
+                typeClass.equals("e")
+                        ? List.of((String[]) row.getArray("labels").getArray())
+                        : null);
+    }
+
+    /** The connection reads amounts in the C locale, and the source's own setting says what they mean. */
+    private DataType readMoneyType() throws SQLException {
+        if (moneyType == null) {
+            connection.execute("RESET lc_monetary");
+            List<String> samples = connection.queryRows(
+                    "SELECT (sign * ?::int4)::money::text FROM unnest(ARRAY[1, -1]) sign",
+                    row -> row.getString(1),
+                    MoneyFormat.SAMPLE_AMOUNT);
+            connection.execute("SET lc_monetary = 'C'");
+            moneyType = MoneyFormat.fromSamples(samples.getFirst(), samples.getLast())
+                    .toType();
+        }
+        return moneyType;
     }
 }

@@ -10,8 +10,8 @@ public final class Regex {
     private final int groupCount;
 
     /** Parses {@code pattern} with PostgreSQL's option letters, such as {@code i}. */
-    public Regex(String pattern, String flags) {
-        RegexParser parser = new RegexParser(pattern, flags);
+    public Regex(String pattern, String flags, CharacterRules rules) {
+        RegexParser parser = new RegexParser(pattern, flags, rules);
         root = parser.parsePattern();
         groupCount = parser.getGroupCount();
     }

@@ -10,10 +10,11 @@ import io.livemirror.execution.function.regex.RegexNode.Lookaround;
 import io.livemirror.execution.function.regex.RegexNode.Preference;
 import io.livemirror.execution.function.regex.RegexNode.Repetition;
 import io.livemirror.execution.function.regex.RegexNode.Sequence;
+import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -21,7 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Parses PostgreSQL's advanced regular expressions, apart from back references. Classes are ASCII only. */
+/** Parses PostgreSQL's advanced regular expressions, apart from back references. */
 final class RegexParser {
     private static final int MAX_DEPTH = 100;
     private static final int MAX_BOUND = 255;
@@ -29,26 +30,9 @@ final class RegexParser {
     private static final Pattern BOUND = Pattern.compile("\\{(\\d{1,9})(,(\\d{1,9})?)?}");
     private static final Pattern NUMERIC_ESCAPE =
             Pattern.compile("x(\\p{XDigit}{1,6})|u(\\p{XDigit}{4})|U00(\\p{XDigit}{6})|(0[0-7]{0,2})");
-    /** The members of each class, as pairs of first and last characters. */
-    private static final Map<String, String> CLASS_RANGES = Map.ofEntries(
-            Map.entry("alpha", "azAZ"),
-            Map.entry("digit", "09"),
-            Map.entry("alnum", "azAZ09"),
-            Map.entry("word", "azAZ09__"),
-            Map.entry("upper", "AZ"),
-            Map.entry("lower", "az"),
-            Map.entry("space", "\t\r  "),
-            Map.entry("blank", "\t\t  "),
-            Map.entry("xdigit", "afAF09"),
-            Map.entry("punct", "!/:@[`{~"),
-            Map.entry("print", " ~"),
-            Map.entry("graph", "!~"),
-            Map.entry("cntrl", "\0\037\177\237"),
-            Map.entry("ascii", "\0\177"));
-
-    private static final IntPredicate WORD_CHARACTERS = resolveClass("word");
 
     private final String pattern;
+    private final CharacterRules rules;
     private int index;
     private int depth;
     private int lookaroundDepth;
@@ -58,7 +42,8 @@ final class RegexParser {
     private boolean anchorsAtNewline;
     private boolean isLiteral;
 
-    RegexParser(String pattern, String flags) {
+    RegexParser(String pattern, String flags, CharacterRules rules) {
+        this.rules = rules;
         this.pattern = pattern;
         applyFlags(flags, SqlState.INVALID_PARAMETER_VALUE);
     }
@@ -217,10 +202,10 @@ final class RegexParser {
         return members != null ? new CharacterSet(members) : createCharacter(readEscapedCharacter());
     }
 
-    private static RegexNode createWordConstraint(int letter) {
+    private RegexNode createWordConstraint(int letter) {
         return new Constraint((text, position) -> {
-            boolean followsWord = position > 0 && WORD_CHARACTERS.test(text[position - 1]);
-            boolean precedesWord = position < text.length && WORD_CHARACTERS.test(text[position]);
+            boolean followsWord = position > 0 && rules.isWordCharacter(text[position - 1]);
+            boolean precedesWord = position < text.length && rules.isWordCharacter(text[position]);
             return switch (letter) {
                 case 'm' -> !followsWord && precedesWord;
                 case 'M' -> followsWord && !precedesWord;
@@ -255,7 +240,7 @@ final class RegexParser {
         if (letter >= '1' && letter <= '9') {
             throw LivemirrorException.createUnsupported("a back reference in a regular expression");
         }
-        if (letter != 'c' && letter != '_' && WORD_CHARACTERS.test(letter)) {
+        if (letter != 'c' && CharacterRules.ASCII.isAlphanumeric(letter)) {
             throw createInvalid("invalid escape \\ sequence");
         }
         return letter == 'c' ? readCharacter() & 0x1F : letter;
@@ -267,7 +252,7 @@ final class RegexParser {
         do {
             parts.add(parseBracketItem());
         } while (!acceptText("]"));
-        IntPredicate members = foldCase(character -> parts.stream().anyMatch(part -> part.test(character)));
+        IntPredicate members = character -> parts.stream().anyMatch(part -> part.test(character));
         // ASCII members are looked up instead of being tested against each part.
         BitSet asciiMembers = new BitSet();
         IntStream.range(0, 0x80).filter(members).forEach(asciiMembers::set);
@@ -293,7 +278,7 @@ final class RegexParser {
             boolean isRange = startsRange();
             index += isRange ? 1 : 0;
             int last = isRange ? readBracketCharacter() : first;
-            members = first > last ? null : character -> character >= first && character <= last;
+            members = first > last ? null : isRange ? matchRange(first, last) : matchCharacter(first);
         }
         if (members == null || startsRange()) {
             throw createInvalid("invalid character range");
@@ -309,20 +294,17 @@ final class RegexParser {
         return acceptText("\\") ? readEscapedCharacter() : readCharacter();
     }
 
-    private static IntPredicate resolveClass(String name) {
-        String ranges = CLASS_RANGES.get(name);
-        if (ranges == null) {
+    private IntPredicate resolveClass(String name) {
+        IntPredicate members =
+                rules.findClass(ignoresCase && (name.equals("upper") || name.equals("lower")) ? "alpha" : name);
+        if (members == null) {
             throw createInvalid("invalid character class \"" + name + "\"");
         }
-        BitSet members = new BitSet();
-        for (int rangeIndex = 0; rangeIndex < ranges.length(); rangeIndex += 2) {
-            members.set(ranges.charAt(rangeIndex), ranges.charAt(rangeIndex + 1) + 1);
-        }
-        return members::get;
+        return members;
     }
 
     private RegexNode createCharacter(int expected) {
-        return new CharacterSet(foldCase(character -> character == expected));
+        return new CharacterSet(matchCharacter(expected));
     }
 
     private RegexNode createComplement(IntPredicate members) {
@@ -330,11 +312,25 @@ final class RegexParser {
                 excludesNewline ? character -> character != '\n' && !members.test(character) : members.negate());
     }
 
-    private IntPredicate foldCase(IntPredicate members) {
-        return !ignoresCase
-                ? members
-                : character -> members.test(character)
-                        || (character < 0x80 && Character.isLetter(character) && members.test(character ^ 0x20));
+    /** As in PostgreSQL, the pattern's characters are mapped to both cases, and the text's are not. */
+    private IntPredicate matchCharacter(int expected) {
+        int lower = ignoresCase ? rules.toLowerCase(expected) : expected;
+        int upper = ignoresCase ? rules.toUpperCase(expected) : expected;
+        return character -> character == lower || character == upper;
+    }
+
+    private IntPredicate matchRange(int first, int last) {
+        IntPredicate range = character -> character >= first && character <= last;
+        if (!ignoresCase) {
+            return range;
+        }
+        QueryTask.throwIfCurrentTaskCancelled();
+        int[] otherCases = IntStream.rangeClosed(first, Math.min(last, CharacterRules.LAST_CASED_CODE_POINT))
+                .flatMap(character -> IntStream.of(rules.toLowerCase(character), rules.toUpperCase(character)))
+                .filter(range.negate())
+                .sorted()
+                .toArray();
+        return range.or(character -> Arrays.binarySearch(otherCases, character) >= 0);
     }
 
     private int readCharacter() {

@@ -1,0 +1,99 @@
+package io.livemirror.execution.function;
+
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.util.ULocale;
+import io.livemirror.core.type.Collation;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Utf8;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.execution.function.regex.CharacterRules;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that change letter case, by the rules of their argument's collation. */
+final class CaseFunctions {
+    private CaseFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        addMapping(registry, "lower", 'A', CaseFunctions::toLowerCase);
+        addMapping(registry, "casefold", 'A', CaseFunctions::foldCase);
+        addMapping(registry, "upper", 'a', CaseFunctions::toUpperCase);
+        registry.addFunction("initcap(text) text", row -> capitalizeWords(row.getType(0), row.getString(0)));
+    }
+
+    /** In ASCII text, {@code mapping} changes the 26 letters from {@code firstLetter}. */
+    private static void addMapping(
+            FunctionRegistry registry, String name, char firstLetter, BiFunction<DataType, String, String> mapping) {
+        registry.addKernel(name + "(text) text", (call, context) -> {
+            DataType type = call.arguments().getFirst().type();
+            Kernel general = RowKernels.fromRowFunction(row -> mapping.apply(type, row.getString(0)), true)
+                    .createKernel(call, context);
+            // In Turkish even ASCII letters have other mappings.
+            return findIcuLocale(type) != null
+                    ? general
+                    : (arguments, rowCount) -> {
+                        BytesVector copy = TextFunctions.concatenateVectors(arguments, rowCount);
+                        return changeAsciiCase(copy.data(), firstLetter) ? copy : general.apply(arguments, rowCount);
+                    };
+        });
+    }
+
+    /** Returns whether all of {@code data} is ASCII. */
+    private static boolean changeAsciiCase(byte[] data, char firstLetter) {
+        int union = 0;
+        for (int index = 0; index < data.length; index++) {
+            byte value = data[index];
+            union |= value;
+            // The bit that tells the cases apart is flipped if both differences are negative.
+            data[index] = (byte) (value ^ (((firstLetter - 1 - value) & (value - firstLetter - 26)) >> 8 & 0x20));
+        }
+        return union >= 0;
+    }
+
+    static @Nullable ULocale findIcuLocale(DataType type) {
+        return type.details() instanceof Collation collation && collation.icuLocale() != null
+                ? ULocale.forLanguageTag(collation.icuLocale())
+                : null;
+    }
+
+    static String toLowerCase(DataType type, String text) {
+        ULocale locale = findIcuLocale(type);
+        return locale != null
+                ? UCharacter.toLowerCase(locale, text)
+                : Utf8.mapCodePoints(text, CharacterRules.fromType(type)::toLowerCase);
+    }
+
+    private static String toUpperCase(DataType type, String text) {
+        ULocale locale = findIcuLocale(type);
+        return locale != null
+                ? UCharacter.toUpperCase(locale, text)
+                : Utf8.mapCodePoints(text, CharacterRules.fromType(type)::toUpperCase);
+    }
+
+    private static String foldCase(DataType type, String text) {
+        ULocale locale = findIcuLocale(type);
+        if (locale != null) {
+            return UCharacter.foldCase(text, !Set.of("tr", "az").contains(locale.getLanguage()));
+        }
+        return CharacterRules.fromType(type) == CharacterRules.ASCII
+                ? toLowerCase(type, text)
+                : Utf8.mapCodePoints(text, character -> UCharacter.foldCase(character, true));
+    }
+
+    private static String capitalizeWords(DataType type, String text) {
+        ULocale locale = findIcuLocale(type);
+        if (locale != null) {
+            return UCharacter.toTitleCase(locale, text, null);
+        }
+        CharacterRules rules = CharacterRules.fromType(type);
+        StringBuilder result = new StringBuilder(text.length());
+        boolean isInWord = false;
+        for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+            int character = text.codePointAt(index);
+            result.appendCodePoint(isInWord ? rules.toLowerCase(character) : rules.toUpperCase(character));
+            isInWord = rules.isAlphanumeric(character);
+        }
+        return result.toString();
+    }
+}
