@@ -2,6 +2,7 @@ package io.livemirror.session;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.relation.Constants;
 import io.livemirror.definition.setting.SessionSettings;
@@ -37,6 +38,7 @@ public final class Session implements AutoCloseable {
         this.state = state;
         this.transaction = state.transaction;
         this.executor = new StatementExecutor(state);
+        ThreadBudget.setCurrent(state.memory.budget);
         state.activity.setIdleState(false, state.settings.getValue(Settings.APPLICATION_NAME));
     }
 
@@ -178,6 +180,7 @@ public final class Session implements AutoCloseable {
         state.objects.closePortals(_ -> true);
         state.objects.closeStatements();
         state.memory.finishRequest();
+        ThreadBudget.setCurrent(null);
         state.service.registry.removeSession(state.activity);
     }
 
@@ -188,7 +191,21 @@ public final class Session implements AutoCloseable {
 
     private PreparedStatement prepareParsed(ParsedStatement parsed, List<DataType> declaredTypes) {
         requireUsableTransaction(parsed.statement());
-        return executor.describeStatement(parsed, declaredTypes);
+        startStatement(parsed);
+        try {
+            return executor.describeStatement(parsed, declaredTypes);
+        } finally {
+            finishStatement();
+        }
+    }
+
+    private void startStatement(ParsedStatement parsed) {
+        state.activity.startStatement(formatPublicText(parsed), state.settings.getValue(Settings.STATEMENT_TIMEOUT));
+    }
+
+    private void finishStatement() {
+        state.activity.finishStatement();
+        state.memory.budget.restoreUsage(ThreadBudget.Usage.NONE);
     }
 
     private void runPortal(Portal portal, long maxRowCount, StatementExecutor.Mode mode) {
@@ -198,7 +215,7 @@ public final class Session implements AutoCloseable {
             return;
         }
         requireUsableTransaction(parsed.statement());
-        state.activity.startStatement(formatPublicText(parsed), state.settings.getValue(Settings.STATEMENT_TIMEOUT));
+        startStatement(parsed);
         try {
             Runnable execution = () -> executor.runPortal(portal, parsed, maxRowCount, mode);
             if (QueryRunner.findSelect(parsed.statement()) != null
@@ -208,7 +225,7 @@ public final class Session implements AutoCloseable {
                 execution.run();
             }
         } finally {
-            state.activity.finishStatement();
+            finishStatement();
         }
     }
 

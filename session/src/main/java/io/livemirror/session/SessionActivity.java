@@ -28,7 +28,7 @@ public final class SessionActivity {
     private long startNanos;
     private @Nullable Long snapshotMicros;
     private @Nullable QueryResult query;
-    private @Nullable LivemirrorException cancellation;
+    private volatile @Nullable LivemirrorException cancellation;
 
     SessionActivity(
             int processId, int secretKey, String roleName, String clientAddress, Runnable terminator, Clock clock) {
@@ -104,10 +104,15 @@ public final class SessionActivity {
 
     /** Makes {@code result} the query that a cancellation stops, and fails if one has already arrived. */
     synchronized void attachQuery(QueryResult result) {
-        if (cancellation != null) {
-            throw cancellation;
-        }
+        throwIfCancelled();
         query = result;
+    }
+
+    void throwIfCancelled() {
+        LivemirrorException cause = cancellation;
+        if (cause != null) {
+            throw cause;
+        }
     }
 
     void enforceTimeout(long nowNanos) {

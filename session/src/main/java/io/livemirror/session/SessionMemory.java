@@ -23,11 +23,14 @@ public final class SessionMemory {
         }
     }
 
+    final SessionBudget budget;
+
     private final Pool pool;
     private long reservedBytes;
     private long requestBytes;
 
-    SessionMemory(Pool pool) {
+    SessionMemory(Pool pool, SessionBudget budget) {
+        this.budget = budget;
         this.pool = pool;
     }
 
@@ -39,6 +42,7 @@ public final class SessionMemory {
     }
 
     public void finishRequest() {
+        budget.finishRequest();
         releaseBytes(requestBytes);
         requestBytes = 0;
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A node's SQL front end, which the wire protocol server and the HTTP console share. Thread-safe. */
@@ -32,6 +33,9 @@ public final class SqlService implements AutoCloseable {
     final QueryPlanner planner = new CachingQueryPlanner();
     final MetadataCache metadataCache = new MetadataCache();
     final SessionMemory.Pool memoryPool = new SessionMemory.Pool(HeapShare.SQL_SESSIONS.getBytes());
+    /** When the cores that {@link SessionBudget}s share will have paid for the CPU time used so far. */
+    final AtomicLong sharedCoresFreeNanos = new AtomicLong(System.nanoTime());
+
     final SessionRegistry registry;
     final SourceStatements sourceStatements;
     final StatusExchange statusExchange;
@@ -83,7 +87,7 @@ public final class SqlService implements AutoCloseable {
     }
 
     /**
-     * Opens a session for a role that the caller has authenticated. One thread at a time may use it.
+     * Opens a session for a role that the caller has authenticated. Only the calling thread may use it.
      *
      * @param settings the initial values of settings, which override the role's
      * @param terminator ends the client's connection without blocking, for {@code pg_terminate_backend}

@@ -1,22 +1,63 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.execution.scheduler.QueryTask;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
-/** Limits how many queries of one class a gateway runs at a time. The others wait in arrival order. Thread-safe. */
+/**
+ * Limits how many queries a gateway runs at a time, separately for each class of cost, so that no query waits behind much
+ * more expensive ones. Within a class, cheaper queries overtake for a bounded time. Thread-safe.
+ */
 final class AdmissionQueue {
-    private final Deque<Permit> waitingPermits = new ArrayDeque<>();
-    private int freeCount;
+    /** A query lets later, cheaper ones go first for this many times its own cost. */
+    private static final int OVERTAKING_FACTOR = 10;
+
+    private final int maxRunningCount;
+    private final List<CostClass> classes;
+
+    /** The queries that take less than {@code maxCostNanos} of CPU time on their busiest node. */
+    private final class CostClass {
+        final long maxCostNanos;
+        final int targetRunningCount;
+        final int maxStalledTickCount;
+        final Set<Permit> running = new LinkedHashSet<>();
+        final PriorityQueue<Permit> waiting =
+                new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos));
+        int stalledTickCount;
+
+        CostClass(long maxCostMillis, int targetRunningCount, int maxStalledTickCount) {
+            maxCostNanos = TimeUnit.MILLISECONDS.toNanos(maxCostMillis);
+            this.targetRunningCount = Math.min(targetRunningCount, maxRunningCount);
+            this.maxStalledTickCount = maxStalledTickCount;
+        }
+
+        void grantPermits(int runningCount) {
+            while (running.size() < runningCount && !waiting.isEmpty()) {
+                Permit next = waiting.remove();
+                running.add(next);
+                stalledTickCount = 0;
+                next.isGranted = true;
+                next.grantListener.run();
+            }
+        }
+    }
 
     /** One query's position in the queue, and then its right to run. */
     final class Permit {
-        private final QueryTask task;
+        private final long deadlineNanos;
+        private final LongSupplier measuredCostNanos;
+        private final Runnable grantListener;
+        private CostClass costClass;
         private volatile boolean isGranted;
-        private boolean isReleased;
 
-        private Permit(QueryTask task) {
-            this.task = task;
+        private Permit(long expectedCostNanos, LongSupplier measuredCostNanos, Runnable grantListener) {
+            deadlineNanos = System.nanoTime() + OVERTAKING_FACTOR * expectedCostNanos;
+            costClass = findClass(expectedCostNanos);
+            this.measuredCostNanos = measuredCostNanos;
+            this.grantListener = grantListener;
         }
 
         boolean isGranted() {
@@ -29,37 +70,57 @@ final class AdmissionQueue {
         }
     }
 
-    AdmissionQueue(int maxRunningCount) {
-        freeCount = maxRunningCount;
+    AdmissionQueue(int maxRunningCount, int threadCount) {
+        this.maxRunningCount = maxRunningCount;
+        // Expensive queries are parallel, so a few keep all cores busy, and more would only divide the memory.
+        classes = List.of(
+                new CostClass(5, maxRunningCount, 1),
+                new CostClass(100, Math.max(4, threadCount / 3), 1),
+                new CostClass(Long.MAX_VALUE, Math.max(2, threadCount / 8), 2 * QueryService.TICKS_PER_SECOND));
     }
 
-    /** Returns a permit that is granted now or later, in which case the task's waiters are signalled. */
-    synchronized Permit requestPermit(QueryTask task) {
-        Permit permit = new Permit(task);
-        if (freeCount > 0) {
-            freeCount--;
-            permit.isGranted = true;
-        } else {
-            waitingPermits.add(permit);
-        }
+    /** Returns a permit that is granted now or later. {@code grantListener} runs when it is, and must not block. */
+    synchronized Permit requestPermit(long expectedCostNanos, LongSupplier measuredCostNanos, Runnable grantListener) {
+        Permit permit = new Permit(expectedCostNanos, measuredCostNanos, grantListener);
+        permit.costClass.waiting.add(permit);
+        permit.costClass.grantPermits(permit.costClass.targetRunningCount);
         return permit;
     }
 
+    /**
+     * Moves the queries that have outgrown their class. A class in which no query has started for a while admits one more,
+     * so that a few very long queries cannot block it.
+     */
+    synchronized void onTick() {
+        for (CostClass costClass : classes) {
+            for (Permit permit : List.copyOf(costClass.running)) {
+                long costNanos = permit.measuredCostNanos.getAsLong();
+                if (costNanos >= costClass.maxCostNanos) {
+                    costClass.running.remove(permit);
+                    permit.costClass = findClass(costNanos);
+                    permit.costClass.running.add(permit);
+                }
+            }
+            costClass.grantPermits(costClass.targetRunningCount);
+            if (!costClass.waiting.isEmpty() && ++costClass.stalledTickCount > costClass.maxStalledTickCount) {
+                costClass.grantPermits(Math.min(costClass.running.size() + 1, maxRunningCount));
+            }
+        }
+    }
+
+    synchronized int getWaitingCount() {
+        return classes.stream().mapToInt(costClass -> costClass.waiting.size()).sum();
+    }
+
+    private CostClass findClass(long costNanos) {
+        return classes.stream()
+                .filter(costClass -> costNanos < costClass.maxCostNanos)
+                .findFirst()
+                .orElseThrow();
+    }
+
     private synchronized void releasePermit(Permit permit) {
-        if (permit.isReleased) {
-            return;
-        }
-        permit.isReleased = true;
-        if (!permit.isGranted) {
-            waitingPermits.remove(permit);
-            return;
-        }
-        Permit next = waitingPermits.poll();
-        if (next == null) {
-            freeCount++;
-        } else {
-            next.isGranted = true;
-            next.task.signalWaiters();
-        }
+        (permit.isGranted ? permit.costClass.running : permit.costClass.waiting).remove(permit);
+        permit.costClass.grantPermits(permit.costClass.targetRunningCount);
     }
 }

@@ -28,12 +28,16 @@ record FragmentRunner(
     }
 
     void runUnordered(Supplier<BatchSink> sinkFactory) {
+        if (fragment.isResumable()) {
+            runtime.task().markStreaming();
+        }
         checkTablesReady();
         PlanExecutor.executeFragment(fragment, sources, runtime, sinkFactory);
     }
 
     /** Runs a resumable fragment source by source, and omits the rows that were already delivered. */
     void runOrdered(OrderedConsumer consumer) {
+        runtime.task().markStreaming();
         checkTablesReady();
         List<DataType> types = PlanNodes.getOutputTypes(fragment.plan());
         for (int index = 0; index < sources.size(); index++) {

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
@@ -13,6 +14,7 @@ import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.plan.PlanNode.Apply;
 import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
@@ -44,14 +46,18 @@ final class GatewayQuery {
 
     /** The gateway's components. */
     record Services(
-            QueryNode node, RemoteFragments remoteFragments, SnapshotChooser chooser, GatewaySnapshots snapshots) {}
+            QueryNode node,
+            RemoteFragments remoteFragments,
+            SnapshotChooser chooser,
+            GatewaySnapshots snapshots,
+            QueryCosts costs) {}
 
     GatewayQuery(Services services, AdmissionQueue admission, QueryRequest request) {
         this.services = services;
         this.admission = admission;
         this.request = request;
         task = services.node.scheduler().createTask(request.snapshotOptions().hasStalenessLimit());
-        result = new ResultBuffer(task);
+        result = new ResultBuffer(task, services.node.memory().createReservation());
     }
 
     ResultBuffer getResult() {
@@ -70,6 +76,9 @@ final class GatewayQuery {
                 result.cancel(error);
             } finally {
                 releasePermit();
+                if (permit != null && permit.isGranted()) {
+                    services.costs.recordCost(request.plan(), task.getCostNanos());
+                }
                 completionListener.run();
             }
         });
@@ -77,6 +86,7 @@ final class GatewayQuery {
 
     private @Nullable PlanStatistics executeQuery() {
         task.throwIfCancelled();
+        ThreadBudget.holdBytes(PlanNodes.estimateRetainedBytes(request.plan()));
         PlanNodes.visitNodes(request.plan(), node -> {
             gatherCount += node instanceof Gather ? 1 : 0;
             hasLoop |= node instanceof Apply || node instanceof RecursiveUnion;
@@ -144,7 +154,10 @@ final class GatewayQuery {
         if (permit != null) {
             return false;
         }
-        permit = admission.requestPermit(task);
+        permit = admission.requestPermit(
+                services.costs.predictCostNanos(request.plan(), request.estimatedRowCounts()),
+                task::getCostNanos,
+                task::signalWaiters);
         boolean mustWait = !permit.isGranted();
         task.waitUntil(permit::isGranted);
         return mustWait;
@@ -185,14 +198,25 @@ final class GatewayQuery {
     }
 
     private void outputBatch(List<DataType> types, Batch batch) {
-        if (batch.rowCount() == 0) {
-            return;
+        if (batch.rowCount() > 0) {
+            long batchBytes = batch.measureBytes();
+            batch.splitBySize(
+                    result.getCapacityBytes(),
+                    (part, partBytes) -> outputPart(
+                            types,
+                            part,
+                            partBytes,
+                            Math.min(batchBytes, Math.max(partBytes, SplittingSink.TARGET_BATCH_BYTES))));
         }
+    }
+
+    private void outputPart(List<DataType> types, Batch batch, long byteCount, long retainedBytes) {
         if (!result.hasSpace()) {
             // From here the client sets the pace, and an idle cursor must not keep other queries out.
             releasePermit();
         }
-        task.waitForConsumer(result::hasSpace);
+        task.waitForConsumer(retainedBytes, result::hasSpace);
+        ThreadBudget.reserveForVector(byteCount, 2);
         BatchBuilder copy = new BatchBuilder(types, batch.rowCount());
         copy.appendAll(batch);
         result.addBatch(copy.build(), copy.getRetainedBytes());

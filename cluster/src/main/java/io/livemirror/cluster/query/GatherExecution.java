@@ -336,6 +336,10 @@ final class GatherExecution {
             importCounters(FragmentCodec.decodeCounters(content));
             return;
         }
+        if (tag == MessageType.COST_TAG) {
+            runtime.task().recordRemoteCost(content.getLong());
+            return;
+        }
         Batch batch = BatchCodec.decodeBatch(content);
         if (tag != MessageType.UNORDERED_BATCH_TAG) {
             deliveredRowCounts.merge(tag, (long) batch.rowCount(), Long::sum);

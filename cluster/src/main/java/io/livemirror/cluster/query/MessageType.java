@@ -40,6 +40,9 @@ enum MessageType {
     static final int HEADER_BYTES = 1 + Long.BYTES;
     static final int UNORDERED_BATCH_TAG = -1;
     static final int COUNTERS_TAG = -2;
+    /** The CPU time of the fragment, in nanoseconds. */
+    static final int COST_TAG = -3;
+
     static final byte RUNNING_STATE = 0;
     /** The last result of a worker that understands {@link #START_CACHED}. Those of version 0.1.0 send 1. */
     static final byte COMPLETE_STATE = 2;

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.execution.memory.MemoryPool;
 import java.util.List;
 
 /** Runs plans over the cluster, each at one snapshot. Thread-safe. */
@@ -12,4 +13,7 @@ public interface QueryGateway {
 
     /** Returns the snapshots that are pinned on this node by a lease. Short queries do not take one. */
     List<PinStatus> listPins();
+
+    /** Returns the node's budget for queries, against which sessions reserve their long values too. */
+    MemoryPool getMemoryPool();
 }

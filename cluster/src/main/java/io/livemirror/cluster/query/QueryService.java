@@ -58,10 +58,14 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer));
         services = new GatewayQuery.Services(
-                node, new RemoteFragments(node), new SnapshotChooser(node, Clock.SYSTEM), new GatewaySnapshots(node));
+                node,
+                new RemoteFragments(node),
+                new SnapshotChooser(node, Clock.SYSTEM),
+                new GatewaySnapshots(node),
+                new QueryCosts());
         worker = new FragmentWorker(node);
-        freshAdmission = new AdmissionQueue(options.maxRunningQueries());
-        defaultAdmission = new AdmissionQueue(options.maxRunningQueries());
+        freshAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
+        defaultAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
     }
 
     /** Starts the service and makes it the receiver of {@link Channel#QUERY}. */
@@ -96,9 +100,23 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         return node.pins().listPins();
     }
 
+    @Override
+    public MemoryPool getMemoryPool() {
+        return node.memory();
+    }
+
     /** Returns the heap bytes that the queries and fragments on this node have reserved. */
     public long getReservedMemoryBytes() {
         return node.memory().getReservedBytes();
+    }
+
+    /** Returns how many queries of this gateway wait for admission. */
+    public int getQueuedQueryCount() {
+        return freshAdmission.getWaitingCount() + defaultAdmission.getWaitingCount();
+    }
+
+    public long getSpilledBytes() {
+        return node.options().spillSpace().getUsedBytes();
     }
 
     /** Cancels this gateway's queries. Other gateways move this node's fragments to other replicas. */
@@ -117,8 +135,10 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             services.snapshots().onTick();
             services.remoteFragments().onTick();
             worker.onTick();
+            freshAdmission.onTick();
+            defaultAdmission.onTick();
             node.pins().onTick();
-            node.scheduler().adjustBackgroundSlots();
+            node.scheduler().adjustSlotCounts(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
         } catch (RuntimeException | OutOfMemoryError e) {
             // Escaping would end the schedule, and with it every lease and timeout.
             LOGGER.error("the query timer failed", e);

@@ -9,7 +9,7 @@ import io.livemirror.execution.memory.SpillSpace;
  * @param nativeMemoryBytes the same outside the heap
  * @param queryMemoryBytes the default limit of one query on this node
  * @param threadCount how many query threads run at a time
- * @param maxRunningQueries how many queries with a freshness limit, and how many without, this gateway admits at a time
+ * @param maxRunningQueries the most queries that this gateway runs at a time in one class of an {@link AdmissionQueue}
  */
 public record QueryServiceOptions(
         SpillSpace spillSpace,

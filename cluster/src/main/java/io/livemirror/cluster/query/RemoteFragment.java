@@ -78,9 +78,10 @@ final class RemoteFragment {
         progress.results.forEach(result -> consumedBytes += result.remaining());
         if (isRunning() && !progress.results.isEmpty()) {
             // A suspended query holds one window that it has decoded and one that is queued.
-            int windowBytes = windowMemory.tryResize(2L * ResultSender.MAX_WINDOW_BYTES)
-                    ? ResultSender.MAX_WINDOW_BYTES
-                    : ResultSender.MIN_WINDOW_BYTES;
+            long windowBytes = group.getTask().computeStreamBufferBytes(consumedBytes, ResultSender.MAX_WINDOW_BYTES);
+            if (!windowMemory.tryResize(2 * windowBytes)) {
+                windowBytes = ResultSender.MIN_WINDOW_BYTES;
+            }
             if (allowedBytes - consumedBytes <= windowBytes / 4 * 3L) {
                 allowedBytes = consumedBytes + windowBytes;
                 MessageType.CREDIT.sendValues(transport, nodeId, id, allowedBytes);

@@ -2,7 +2,9 @@ package io.livemirror.cluster.query;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayDeque;
@@ -14,13 +16,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounded queue between a query's threads and the session that reads its rows. */
 final class ResultBuffer implements QueryResult {
-    private static final long CAPACITY_BYTES = 256 << 10;
+    private static final long MAX_CAPACITY_BYTES = 512 << 10;
+
+    /** A result of this size is not reserved, so that the cheapest queries answer while others hold all memory. */
+    private static final long UNRESERVED_BYTES = 8 << 10;
+
+    /** A session holds a batch, the text of a value, and a message buffer that grows by doubling. */
+    private static final int READER_COPY_COUNT = 4;
     /** Counted for each batch, so that many tiny ones fill the queue too. */
     private static final long BATCH_OVERHEAD_BYTES = 512;
 
     private final QueryTask task;
     private final Deque<Entry> entries = new ArrayDeque<>();
+    private final MemoryReservation reservation;
     private volatile long queuedBytes;
+    private volatile long capacityBytes = QueryTask.MIN_STREAM_BUFFER_BYTES;
+    private long addedBytes;
     private boolean hasOutput;
     private boolean isFinished;
     private @Nullable LivemirrorException failure;
@@ -29,7 +40,8 @@ final class ResultBuffer implements QueryResult {
 
     private record Entry(Batch batch, long byteCount) {}
 
-    ResultBuffer(QueryTask task) {
+    ResultBuffer(QueryTask task, MemoryReservation reservation) {
+        this.reservation = reservation;
         this.task = task;
     }
 
@@ -41,6 +53,11 @@ final class ResultBuffer implements QueryResult {
     /** Adds a batch that the buffer then owns. The caller first waits until it {@link #hasSpace}. */
     synchronized void addBatch(Batch batch, long byteCount) {
         if (failure == null) {
+            reservation.resize(
+                    Math.max(0, queuedBytes + byteCount - UNRESERVED_BYTES), "a result that its client has not read");
+            addedBytes += byteCount;
+
+            capacityBytes = Math.max(capacityBytes, task.computeStreamBufferBytes(addedBytes, MAX_CAPACITY_BYTES));
             entries.add(new Entry(batch, byteCount + BATCH_OVERHEAD_BYTES));
             queuedBytes = queuedBytes + byteCount + BATCH_OVERHEAD_BYTES;
             hasOutput = true;
@@ -49,7 +66,11 @@ final class ResultBuffer implements QueryResult {
     }
 
     boolean hasSpace() {
-        return queuedBytes <= CAPACITY_BYTES;
+        return queuedBytes <= capacityBytes;
+    }
+
+    long getCapacityBytes() {
+        return capacityBytes;
     }
 
     synchronized boolean hasOutput() {
@@ -69,7 +90,22 @@ final class ResultBuffer implements QueryResult {
     }
 
     @Override
-    public synchronized @Nullable Batch readBatch() {
+    public @Nullable Batch readBatch() {
+        Entry entry = takeEntry();
+        if (entry == null) {
+            return null;
+        }
+        try {
+            ThreadBudget.reserveForVector(entry.byteCount, entry.batch.rowCount() == 1 ? READER_COPY_COUNT : 1);
+        } catch (LivemirrorException e) {
+            // The batch is lost, so no later one may be read.
+            cancel(e);
+            throw e;
+        }
+        return entry.batch;
+    }
+
+    private synchronized @Nullable Entry takeEntry() {
         waitUntil(() -> !entries.isEmpty() || isFinished);
         Entry entry = entries.poll();
         if (entry == null) {
@@ -77,10 +113,11 @@ final class ResultBuffer implements QueryResult {
         }
         long previousBytes = queuedBytes;
         queuedBytes = previousBytes - entry.byteCount;
-        if (previousBytes > CAPACITY_BYTES && hasSpace()) {
+        reservation.tryResize(Math.clamp(queuedBytes - UNRESERVED_BYTES, 0, reservation.getReservedBytes()));
+        if (previousBytes > QueryTask.MIN_STREAM_BUFFER_BYTES && hasSpace()) {
             task.signalWaiters();
         }
-        return entry.batch;
+        return entry;
     }
 
     @Override
@@ -93,6 +130,7 @@ final class ResultBuffer implements QueryResult {
         if (failure == null) {
             failure = cause;
             entries.clear();
+            reservation.close();
             task.cancel(cause);
             notifyAll();
         }
@@ -100,7 +138,7 @@ final class ResultBuffer implements QueryResult {
 
     @Override
     public synchronized void close() {
-        if (!isFinished) {
+        if (!isFinished || !entries.isEmpty()) {
             cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "the query's result was closed"));
         }
     }

@@ -2,9 +2,9 @@ package io.livemirror.cluster.query;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
@@ -17,10 +17,14 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Sends a fragment's batches to its gateway, several per message, within a window of unconsumed bytes. Thread-safe. */
 final class ResultSender {
     /** The window that needs no credit, and that a gateway without free memory keeps. */
-    static final int MIN_WINDOW_BYTES = 256 << 10;
+    static final int MIN_WINDOW_BYTES = QueryTask.MIN_STREAM_BUFFER_BYTES;
 
     static final int MAX_WINDOW_BYTES = 4 << 20;
 
+    /** A gateway collects unordered rows without waiting for its client, so this many need no credit. */
+    private static final int UNORDERED_EXTRA_BYTES = 256 << 10;
+
+    private static final int MAX_BATCH_BYTES = 512 << 10;
     private static final int MESSAGE_BYTES = 128 << 10;
     private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -43,20 +47,21 @@ final class ResultSender {
 
     /** Adds a batch, and blocks while the window is full. */
     void sendBatch(int tag, Batch batch) {
-        byte[] entry = BatchCodec.encodeBatch(batch, ENTRY_HEADER_BYTES);
-        if (entry.length > MIN_WINDOW_BYTES && batch.rowCount() > 1) {
-            int half = batch.rowCount() / 2;
-            sendBatch(tag, batch.select(Vectors.createRange(0, half), half));
-            sendBatch(tag, batch.select(Vectors.createRange(half, batch.rowCount() - half), batch.rowCount() - half));
-            return;
-        }
+        batch.splitBySize(MAX_BATCH_BYTES, (part, byteCount) -> sendPart(tag, part, byteCount));
+    }
+
+    private void sendPart(int tag, Batch part, long byteCount) {
+
+        task.waitForConsumer(byteCount, () -> producedBytes.get() < getAllowedBytes(tag));
+        ThreadBudget.reserveForVector(byteCount, 3);
+        byte[] entry = BatchCodec.encodeBatch(part, ENTRY_HEADER_BYTES);
         if (entry.length > Transport.MAX_MESSAGE_BYTES / 2) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a row of %d bytes exceeds the limit of %d between nodes"
                             .formatted(entry.length, Transport.MAX_MESSAGE_BYTES / 2));
         }
-        task.waitForConsumer(() -> producedBytes.get() < allowedBytes.get());
+
         addEntry(tag, entry);
     }
 
@@ -69,6 +74,11 @@ final class ResultSender {
                             .put(ENTRY_HEADER_BYTES, content)
                             .array());
         }
+        addEntry(
+                MessageType.COST_TAG,
+                ByteBuffer.allocate(ENTRY_HEADER_BYTES + Long.BYTES)
+                        .putLong(ENTRY_HEADER_BYTES, task.getCostNanos())
+                        .array());
         sendMessage(true);
     }
 
@@ -92,8 +102,13 @@ final class ResultSender {
     private synchronized void addEntry(int tag, byte[] entry) {
         entries.add(ByteBuffer.wrap(entry).putInt(0, tag).putInt(Integer.BYTES, entry.length - ENTRY_HEADER_BYTES));
         bufferedBytes += entry.length;
-        if (producedBytes.addAndGet(entry.length) >= allowedBytes.get() || bufferedBytes >= MESSAGE_BYTES) {
+        boolean isWindowFull = producedBytes.addAndGet(entry.length) >= getAllowedBytes(tag);
+        if (tag != MessageType.COST_TAG && (isWindowFull || bufferedBytes >= MESSAGE_BYTES)) {
             sendMessage(false);
         }
+    }
+
+    private long getAllowedBytes(int tag) {
+        return allowedBytes.get() + (tag == MessageType.UNORDERED_BATCH_TAG ? UNORDERED_EXTRA_BYTES : 0);
     }
 }

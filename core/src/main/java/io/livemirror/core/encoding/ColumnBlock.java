@@ -42,6 +42,22 @@ public sealed interface ColumnBlock permits PackedBlock, DictionaryBlock, BytesB
     /** Appends the rows {@code rowIndexes[from..to)} to {@code target}. Bits above the block mask are ignored. */
     void gather(int[] rowIndexes, int from, int to, VectorBuffer target);
 
+    /** Returns about how much {@link #decodeSelected} appends. */
+    default long estimateDecodedBytes(BlockSelection selection) {
+        long byteCount = (long) selection.getCount() * Long.BYTES;
+        if (this instanceof BytesBlock bytes && bytes.data().byteSize() <= LargeBytesBlock.THRESHOLD_BYTES) {
+            return byteCount + bytes.data().byteSize() * selection.getCount() / bytes.rowCount();
+        }
+        if (this instanceof BytesBlock
+                || (this instanceof VectorBlock block && block.vector() instanceof BytesVector)) {
+            int[] rowIndexes = selection.getRowIndexes();
+            for (int index = 0; index < selection.getCount(); index++) {
+                byteCount += getByteLength(rowIndexes[index]);
+            }
+        }
+        return byteCount;
+    }
+
     /** Appends the selected rows to {@code target}. */
     default void decodeSelected(BlockSelection selection, VectorBuffer target) {
         gather(selection.getRowIndexes(), 0, selection.getCount(), target);

@@ -2,9 +2,9 @@ package io.livemirror.core.encoding;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
-import io.livemirror.core.vector.BatchMemory;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
@@ -297,7 +297,7 @@ public final class VectorBuffer {
                                 .formatted(rowCount, requiredSize, MAX_DATA_SIZE));
             }
             int newSize = Math.clamp(2L * data.length, (int) requiredSize, MAX_DATA_SIZE);
-            BatchMemory.reserveForVector(newSize, 1);
+            ThreadBudget.reserveForVector(newSize, 1);
             data = Arrays.copyOf(data, newSize);
             arrayVersion++;
         }

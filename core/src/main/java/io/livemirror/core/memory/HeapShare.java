@@ -16,6 +16,7 @@ public enum HeapShare {
     /** Batches that wait for the log, and large ones while they are validated or replayed. */
     INGEST(8),
     SQL_SESSIONS(6),
+    PLAN_CACHE(2),
     /** Unused arrays that are kept for new history. */
     HISTORY_ARRAY_POOL(1);
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.JsonValue.JsonArray;
 import io.livemirror.core.type.JsonValue.JsonBoolean;
 import io.livemirror.core.type.JsonValue.JsonNull;
@@ -32,6 +33,7 @@ public final class JsonParser {
     private int index;
     private int depth;
     private long digitCount;
+    private long memberCount;
 
     /** The original text of an object's member, or of an array's element with an empty {@code key}. */
     public record Member(String key, String text) {}
@@ -123,6 +125,10 @@ public final class JsonParser {
                 if (isObject) {
                     key = readString(decodesKeys);
                     expectCharacter(':');
+                }
+                if (decodesKeys) {
+                    // A member can be a map, with its wrapper, entry and key.
+                    ThreadBudget.reserveForObjects(2 * ++memberCount);
                 }
                 memberReader.accept(key);
             } while (acceptCharacter(','));

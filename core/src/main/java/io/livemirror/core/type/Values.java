@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.vector.BatchMemory;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
@@ -166,7 +166,7 @@ public final class Values {
                     "computed values of " + byteCount + " bytes exceed the limit of " + MAX_BYTES + " bytes per batch");
         }
         // The boxed values, a buffer that doubles, and the vector.
-        BatchMemory.reserveForVector(byteCount, 4);
+        ThreadBudget.reserveForVector(byteCount, 4);
     }
 
     /** Returns the scale with which longs hold all the numerics, or -1. */

@@ -1,6 +1,7 @@
 package io.livemirror.core.vector;
 
 import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
 
 /** Rows in columnar form. A consumer never modifies a batch, and copies what it keeps after the call that gave it. */
 public record Batch(ColumnVector[] columns, int rowCount) {
@@ -32,5 +33,28 @@ public record Batch(ColumnVector[] columns, int rowCount) {
             selected[columnIndex] = columns[columnIndex].select(rowIndexes, count);
         }
         return new Batch(selected, count);
+    }
+
+    /** Returns the bytes that a flat copy takes. */
+    public long measureBytes() {
+        long byteCount = 0;
+        for (ColumnVector column : columns) {
+            byteCount += Vectors.measureVector(column, rowCount);
+        }
+        return byteCount;
+    }
+
+    /** Passes consecutive parts of at most {@code maxBytes}, or of one row, to {@code consumer} with their sizes. */
+    public void splitBySize(long maxBytes, ObjLongConsumer<Batch> consumer) {
+        long byteCount = measureBytes();
+        if (byteCount <= maxBytes || rowCount <= 1) {
+            consumer.accept(this, byteCount);
+            return;
+        }
+        int partRowCount = (int) Math.max(1, rowCount / (byteCount / maxBytes + 1));
+        for (int start = 0; start < rowCount; start += partRowCount) {
+            int count = Math.min(partRowCount, rowCount - start);
+            select(Vectors.createRange(start, count), count).splitBySize(maxBytes, consumer);
+        }
     }
 }

@@ -69,4 +69,15 @@ public final class Vectors {
         System.arraycopy(source.data(), runStart, target, position, runLength);
         return position + runLength;
     }
+
+    /** Returns the bytes that a flat copy of the first {@code rowCount} rows takes. */
+    public static long measureVector(ColumnVector vector, int rowCount) {
+        long byteCount = (long) rowCount * Long.BYTES;
+        if (vector instanceof DictionaryVector coded) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                byteCount += coded.dictionary().lengths()[coded.codes()[rowIndex]];
+            }
+        }
+        return byteCount + (vector instanceof BytesVector bytes ? bytes.sumLengths(0, rowCount) : 0);
+    }
 }

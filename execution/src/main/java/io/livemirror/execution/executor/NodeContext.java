@@ -7,6 +7,7 @@ import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.LoopWorker;
@@ -49,6 +50,11 @@ public final class NodeContext implements OperatorContext, AutoCloseable {
         if (rowCount >= MIN_PARALLEL_ROW_COUNT) {
             runtime.task().enableHelpers();
         }
+    }
+
+    @Override
+    public long computeBatchBytes(long outputBytes) {
+        return runtime.task().computeStreamBufferBytes(outputBytes, SplittingSink.TARGET_BATCH_BYTES);
     }
 
     @Override

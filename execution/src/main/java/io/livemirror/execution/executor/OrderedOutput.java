@@ -50,7 +50,10 @@ public final class OrderedOutput {
 
             @Override
             public void accept(Batch batch) {
-                task.waitForConsumer(() -> currentIndex == nextMorselIndex || heldBytes.get() < MAX_HELD_BYTES);
+                task.waitForConsumer(
+                        0,
+                        () -> currentIndex == nextMorselIndex
+                                || heldBytes.get() < task.computeStreamBufferBytes(Long.MAX_VALUE, MAX_HELD_BYTES));
                 if (currentIndex == nextMorselIndex) {
                     deliverHeldBatches(heldBatches);
                     deliverBatch(batch);

@@ -1,6 +1,7 @@
 package io.livemirror.execution.expression;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.TypeKind;
@@ -114,11 +115,13 @@ public final class ConstantFolder {
                 && (context == null
                         ? ExpressionProperties.isImmutableNode(node)
                         : !ExpressionProperties.isVolatile(node))) {
-            return Literals.fromVector(
+            Literal result = Literals.fromVector(
                     node.type(),
                     ExpressionCompiler.compile(node, context == null ? EvaluationContext.UTC : context)
                             .evaluate(SINGLE_ROW),
                     0);
+            ThreadBudget.holdBytes(result.bytesValue().length);
+            return result;
         }
         return switch (node) {
             case Not(Not(Expression operand)) -> operand;

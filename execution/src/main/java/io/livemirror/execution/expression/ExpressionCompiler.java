@@ -1,8 +1,10 @@
 package io.livemirror.execution.expression;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.Expression.And;
@@ -109,10 +111,21 @@ public final class ExpressionCompiler {
         Evaluator[] evaluators = arguments.stream().map(this::compileNode).toArray(Evaluator[]::new);
         return batch -> {
             ColumnVector[] vectors = new ColumnVector[evaluators.length];
-            for (int index = 0; index < vectors.length; index++) {
-                vectors[index] = evaluators[index].evaluate(batch);
+            long heldBytes = 0;
+            try {
+                for (int index = 0; index < vectors.length; index++) {
+                    vectors[index] = evaluators[index].evaluate(batch);
+                    if (vectors[index] instanceof BytesVector bytes
+                            && !(arguments.get(index) instanceof ColumnReference
+                                    || arguments.get(index) instanceof Literal)) {
+                        ThreadBudget.holdBytes(bytes.data().length);
+                        heldBytes += bytes.data().length;
+                    }
+                }
+                return kernel.apply(vectors, batch.rowCount());
+            } finally {
+                ThreadBudget.holdBytes(-heldBytes);
             }
-            return kernel.apply(vectors, batch.rowCount());
         };
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.expression.Expression.And;
 import io.livemirror.execution.expression.Expression.ArrayComparison;
 import io.livemirror.execution.expression.Expression.Call;
@@ -125,6 +126,8 @@ public final class Expressions {
     }
 
     private static List<Expression> mapAll(List<Expression> expressions, UnaryOperator<Expression> mapper) {
+        // Every pass of the planner comes through here.
+        ThreadBudget.checkCancellation();
         return expressions.stream().map(mapper).toList();
     }
 }

@@ -2,18 +2,18 @@ package io.livemirror.execution.expression;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchMemory;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates a batch in slices if its computed strings would need a memory reservation, as those of repeat() can. */
+/** Evaluates a batch in slices if its computed strings would take megabytes, as those of repeat() can. */
 final class SlicingEvaluator implements Evaluator {
     private final Evaluator evaluator;
     private final DataType type;
@@ -49,7 +49,7 @@ final class SlicingEvaluator implements Evaluator {
                 sliceRowCount = rowCount / 2;
             } else {
                 result.appendAll(slice, rowCount);
-                BatchMemory.reserveForVector(result.getRetainedBytes(), 2);
+                ThreadBudget.reserveForVector(result.getRetainedBytes(), 2);
             }
         }
         return result.build();
@@ -61,12 +61,13 @@ final class SlicingEvaluator implements Evaluator {
         return count != null ? count : Evaluator.super.filter(batch, selection);
     }
 
-    /** Returns null if {@code batch} has several rows and needs a reservation. */
+    /** Returns null if {@code batch} has several rows and computes too long a vector. */
     private static <T> @Nullable T tryApply(Batch batch, Function<Batch, T> action) {
-        if (batch.rowCount() <= 1 || !(Thread.currentThread() instanceof BatchMemory thread)) {
+        ThreadBudget budget = ThreadBudget.findCurrent();
+        if (batch.rowCount() <= 1 || budget == null) {
             return action.apply(batch);
         }
-        boolean wasRefusing = thread.setRefusesReservations(true);
+        boolean wasRefusing = budget.setRefusesLongVectors(true);
         try {
             return action.apply(batch);
         } catch (LivemirrorException e) {
@@ -75,7 +76,7 @@ final class SlicingEvaluator implements Evaluator {
             }
             return null;
         } finally {
-            thread.setRefusesReservations(wasRefusing);
+            budget.setRefusesLongVectors(wasRefusing);
         }
     }
 }

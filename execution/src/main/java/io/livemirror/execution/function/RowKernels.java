@@ -1,5 +1,6 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -8,7 +9,6 @@ import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression.Call;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
-import io.livemirror.execution.scheduler.QueryTask;
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -29,7 +29,7 @@ public final class RowKernels {
                 long characterCount = 0;
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                     // One call, such as a regular expression match, can take a second.
-                    QueryTask.throwIfCurrentTaskCancelled();
+                    ThreadBudget.checkCancellation();
                     if (arguments.loadRow(vectors, rowIndex) || !strict) {
                         results[rowIndex] = function.apply(arguments);
                         characterCount += results[rowIndex] instanceof String text ? text.length() : 0;
@@ -89,7 +89,7 @@ public final class RowKernels {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 if (!input.isNull(rowIndex)) {
                     if (input.lengths()[rowIndex] >= MIN_CHECKED_LENGTH) {
-                        QueryTask.throwIfCurrentTaskCancelled();
+                        ThreadBudget.checkCancellation();
                     }
                     results[rowIndex] =
                             function.apply(input.data(), input.starts()[rowIndex], input.lengths()[rowIndex]);

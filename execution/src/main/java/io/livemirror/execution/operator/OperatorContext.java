@@ -20,6 +20,11 @@ public interface OperatorContext {
     /** Announces the rows of the row groups that are about to be read, so that a large scan is parallel from its start. */
     default void expectRows(long rowCount) {}
 
+    /** Returns the size of the batches of a scan that has output {@code outputBytes}. */
+    default long computeBatchBytes(long outputBytes) {
+        return SplittingSink.TARGET_BATCH_BYTES;
+    }
+
     /** Asks the node to run {@code refresh} after its delay, which it may decline. */
     default void scheduleCacheRefresh(CacheRefresh refresh) {}
 

@@ -1,9 +1,9 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchMemory;
-import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
@@ -29,10 +29,10 @@ public final class Projection {
         long computedBytes = 0;
         for (int column = 0; column < columns.length; column++) {
             columns[column] = evaluators[column].evaluate(batch);
-            if (isComputed[column] && columns[column] instanceof BytesVector bytes) {
+            if (isComputed[column]) {
                 // Columns that each need no reservation can together exceed the heap.
-                computedBytes += SplittingSink.sumLengths(bytes, batch.rowCount());
-                BatchMemory.reserveForVector(computedBytes, 1);
+                computedBytes += Vectors.measureVector(columns[column], batch.rowCount());
+                ThreadBudget.reserveForVector(computedBytes, 1);
             }
         }
         return new Batch(columns, batch.rowCount());

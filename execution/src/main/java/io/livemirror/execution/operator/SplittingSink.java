@@ -34,20 +34,11 @@ public final class SplittingSink extends StreamingSink {
         accept(batch.select(Vectors.createRange(half, rowCount - half), rowCount - half));
     }
 
-    static long sumLengths(BytesVector vector, int rowCount) {
-        int[] lengths = vector.lengths();
-        long byteCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            byteCount += lengths[row];
-        }
-        return byteCount;
-    }
-
     private static long countValueBytes(Batch batch) {
         long byteCount = 0;
         for (ColumnVector column : batch.columns()) {
             if (column instanceof BytesVector bytes) {
-                byteCount += sumLengths(bytes, batch.rowCount());
+                byteCount += bytes.sumLengths(0, batch.rowCount());
             } else if (column instanceof DictionaryVector codes
                     && codes.dictionary().data().length > MAX_IGNORED_DICTIONARY_BYTES) {
                 int[] lengths = codes.dictionary().lengths();

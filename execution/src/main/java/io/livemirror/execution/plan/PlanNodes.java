@@ -3,6 +3,8 @@ package io.livemirror.execution.plan;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Apply;
 import io.livemirror.execution.plan.PlanNode.BindReferences;
@@ -28,10 +30,14 @@ import io.livemirror.execution.plan.PlanNode.Window;
 import io.livemirror.execution.plan.PlanNode.With;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Structural properties of plan nodes. */
 public final class PlanNodes {
+    private static final long BYTES_PER_OPERATOR = 512;
+    private static final long BYTES_PER_EXPRESSION = 64;
+
     private PlanNodes() {}
 
     public static List<PlanNode> getInputs(PlanNode node) {
@@ -160,5 +166,19 @@ public final class PlanNodes {
             return concatenateTypes(leftTypes, List.of(DataType.BOOLEAN));
         }
         return type.hasRightColumns() ? concatenateTypes(leftTypes, getOutputTypes(right)) : leftTypes;
+    }
+
+    /** Returns about how much heap a plan takes, with its constants. */
+    public static long estimateRetainedBytes(PlanNode root) {
+        AtomicLong byteCount = new AtomicLong();
+        visitNodes(root, _ -> byteCount.addAndGet(BYTES_PER_OPERATOR));
+        PlanRewriter.rewriteExpressions(root, expression -> {
+            Expressions.visitNodes(
+                    expression,
+                    node -> byteCount.addAndGet(BYTES_PER_EXPRESSION
+                            + (node instanceof Literal literal ? literal.bytesValue().length : 0)));
+            return expression;
+        });
+        return byteCount.get();
     }
 }

@@ -4,9 +4,11 @@ import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_SHIFT;
 
 import io.livemirror.core.encoding.BlockSelection;
+import io.livemirror.core.encoding.ColumnBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
@@ -37,11 +39,14 @@ public final class RowGroupScanner {
     private final boolean[] isPredicateDeferred;
     private final ColumnFilter[] runtimeFilters;
     private final VectorBuffer[] outputBuffers;
+    private final ColumnBlock[] outputBlocks;
     private final VectorBuffer longBuffer = new VectorBuffer(DataType.BIGINT);
     private final BlockSelection selection = new BlockSelection();
     private long[] visibility = {};
     private int[] positions = {};
     private int bufferedRowCount;
+    private long bufferedBytes;
+    private long outputBytes;
     private long scannedRowCount;
 
     /** Creates a scanner of all but the ranges of {@code filter}, which are arguments of each scan. */
@@ -58,6 +63,7 @@ public final class RowGroupScanner {
                         filter.predicates().get(index), columnTypes, context.getEvaluationContext()));
         isPredicateDeferred = new boolean[predicates.length];
         outputBuffers = new VectorBuffer[scan.outputColumnCount()];
+        outputBlocks = new ColumnBlock[outputBuffers.length];
         Arrays.setAll(outputBuffers, column -> new VectorBuffer(columnTypes.get(column)));
     }
 
@@ -303,16 +309,49 @@ public final class RowGroupScanner {
     }
 
     private void decodeBlock(EncodedColumn[] columns, int blockIndex, BatchSink sink) {
-        if (bufferedRowCount + selection.getCount() > Batch.TARGET_ROW_COUNT) {
+        int count = selection.getCount();
+        long byteCount = 0;
+        for (int column = 0; column < outputBlocks.length; column++) {
+            outputBlocks[column] = columns[column].getBlock(blockIndex);
+            byteCount += outputBlocks[column].estimateDecodedBytes(selection);
+        }
+        long maxBytes = context.computeBatchBytes(outputBytes);
+        if (bufferedRowCount + count > Batch.TARGET_ROW_COUNT || bufferedBytes + byteCount > maxBytes) {
             flushRows(sink);
         }
-        for (int column = 0; column < outputBuffers.length; column++) {
-            columns[column].getBlock(blockIndex).decodeSelected(selection, outputBuffers[column]);
+        if (byteCount > maxBytes) {
+            decodeInParts(Math.ceilDiv(byteCount, count), sink);
+            return;
         }
-        bufferedRowCount += selection.getCount();
+        recordRows(count, byteCount);
+        for (int column = 0; column < outputBlocks.length; column++) {
+            outputBlocks[column].decodeSelected(selection, outputBuffers[column]);
+        }
         if (bufferedRowCount >= Batch.TARGET_ROW_COUNT / 2) {
             flushRows(sink);
         }
+    }
+
+    /** Outputs the selected rows of {@link #outputBlocks}, which are too wide for one batch. */
+    private void decodeInParts(long rowBytes, BatchSink sink) {
+        int[] rowIndexes = selection.getRowIndexes();
+        for (int from = 0; from < selection.getCount(); ) {
+            int count = Math.clamp(context.computeBatchBytes(outputBytes) / rowBytes, 1, selection.getCount() - from);
+            recordRows(count, count * rowBytes);
+            for (int column = 0; column < outputBlocks.length; column++) {
+                outputBlocks[column].gather(rowIndexes, from, from + count, outputBuffers[column]);
+            }
+            flushRows(sink);
+            from += count;
+        }
+    }
+
+    private void recordRows(int count, long byteCount) {
+        bufferedRowCount += count;
+        bufferedBytes += byteCount;
+        outputBytes += byteCount;
+        // The buffers grow by doubling.
+        ThreadBudget.reserveForVector(bufferedBytes, 2);
     }
 
     private void flushRows(BatchSink sink) {
@@ -328,6 +367,7 @@ public final class RowGroupScanner {
     }
 
     private void discardRows() {
+        bufferedBytes = 0;
         bufferedRowCount = 0;
         for (VectorBuffer buffer : outputBuffers) {
             buffer.reset();

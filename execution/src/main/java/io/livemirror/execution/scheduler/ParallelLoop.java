@@ -1,5 +1,6 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.thread.ThreadBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,7 +92,7 @@ final class ParallelLoop {
     private void processItems() {
         QueryThread thread = QueryThread.getCurrent();
         ParallelLoop previousLoop = thread.currentLoop;
-        long previousBatchBytes = thread.getBatchBytes();
+        ThreadBudget.Usage previousUsage = thread.budget.getUsage();
         thread.currentLoop = this;
         try {
             LoopWorker worker = null;
@@ -119,7 +120,7 @@ final class ParallelLoop {
             recordFailure(QueryTask.convertFailure(e));
         } finally {
             thread.currentLoop = previousLoop;
-            thread.restoreBatchBytes(previousBatchBytes);
+            thread.budget.restoreUsage(previousUsage);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.livemirror.execution.scheduler;
 
 import io.livemirror.execution.memory.MemoryPool;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -12,19 +13,24 @@ import java.util.concurrent.atomic.AtomicInteger;
  * urgent request waits.
  *
  * <p>A query runs in the foreground pool, at normal OS priority, while it is {@linkplain QueryTask#isShort short}, so it
- * never waits for a scan. It then moves to the background pool, which has low OS priority and only as many slots as the
- * {@link BackgroundThrottle} finds idle cores for.
+ * never waits for a scan. It then moves to the background pool, which has low OS priority. Each pool has only as
+ * many slots as its {@link SlotThrottle} finds idle cores for.
  */
 public final class QueryScheduler implements AutoCloseable {
+    private static final int MIN_FOREGROUND_SLOT_DIVISOR = 8;
+    private static final int MIN_BACKGROUND_SLOT_DIVISOR = 16;
+
     /** The threads that are in {@link QueryTask#waitForConsumer}. */
     final AtomicInteger suspendedThreadCount = new AtomicInteger();
 
     /** The node's budget for all queries, against which threads reserve their large batches. */
     final MemoryPool memory;
 
+    /** The part of it for threads that wait for a client, so that open cursors leave memory to running queries. */
+    final MemoryPool suspendedMemory;
+
     final SlotPool foreground;
     final SlotPool background;
-    final BackgroundThrottle throttle;
 
     private final int slotCount;
     private final AtomicInteger createdThreadCount = new AtomicInteger();
@@ -42,9 +48,9 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        foreground = new SlotPool(slotCount, this::startThread);
-        background = new SlotPool(slotCount, this::startThread);
-        throttle = new BackgroundThrottle(background);
+        foreground = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR), this::startThread);
+        background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_BACKGROUND_SLOT_DIVISOR), this::startThread);
+        suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);
         threadStarter.prestartCoreThread();
     }
 
@@ -57,9 +63,11 @@ public final class QueryScheduler implements AutoCloseable {
         return slotCount;
     }
 
-    /** Adapts the background pool to the machine's load. One thread calls it about ten times a second. */
-    public void adjustBackgroundSlots() {
-        throttle.adjustSlotCount();
+    /** Adapts the pools to the machine's load. One thread calls it about ten times a second. */
+    public void adjustSlotCounts(long elapsedNanos) {
+        for (SlotPool pool : List.of(foreground, background)) {
+            pool.setSlotCount(pool.throttle.computeSlotCount(pool.getSlotCount(), elapsedNanos));
+        }
     }
 
     /** Ends idle threads, and the others when their work is done. */

@@ -2,6 +2,8 @@ package io.livemirror.execution.scheduler;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.memory.HeapGuard;
+import io.livemirror.execution.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,18 +18,27 @@ import org.jspecify.annotations.Nullable;
  * {@link #cancel} and {@link #signalWaiters}; the other methods are for the task's own threads, which must hold no lock.
  */
 public final class QueryTask {
+    /** See {@link #computeStreamBufferBytes}. */
+    public static final int MIN_STREAM_BUFFER_BYTES = 32 << 10;
+
     /** A task stays on one thread for this much CPU time, because waking helpers costs more than a tiny query does. */
     private static final long PARALLEL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MAX_COMPUTATION_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long COMPUTATION_SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_SUSPENDED_THREADS = 64;
+    /** The stack and the unreserved buffers of a thread that waits for a client. */
+    private static final long SUSPENDED_THREAD_BYTES = 128 << 10;
+
+    private static final int STREAM_BUFFER_DIVISOR = 4;
     private static final long MAX_FRESH_FOREGROUND_MILLIS = 200;
     /** Foreground helpers compete with replay, so one query occupies at most this fraction of the slots. */
     private static final int FOREGROUND_SLOT_DIVISOR = 3;
 
     private static final long[] LEVEL_END_MILLIS = {5, 50, 1_000, 10_000};
     // The steps exceed a round of all waiting scans, or the order would degenerate to that of arrival under load.
-    private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 1_500, 2_000};
+    private static final long[] FRESH_DELAY_MILLIS = {0, 50, 65, 1_500, 2_000};
     private static final long[] DEFAULT_DELAY_MILLIS = {2, 500, 1_500, 2_000, 2_500};
 
     /** Ordinary scans are at this level. The oldest goes first, because alternating would make all of them finish late. */
@@ -39,11 +50,12 @@ public final class QueryTask {
     private final QueryScheduler scheduler;
     private final boolean hasFreshnessLimit;
     private final AtomicLong runNanos = new AtomicLong();
+    private final AtomicLong remoteCostNanos = new AtomicLong();
     private final List<Thread> waitingThreads = new ArrayList<>();
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
     private volatile boolean isParallel;
-    private volatile boolean hasOutput;
+    private volatile boolean isStreaming;
     private volatile @Nullable LivemirrorException cancellation;
 
     QueryTask(QueryScheduler scheduler, boolean hasFreshnessLimit) {
@@ -61,13 +73,6 @@ public final class QueryTask {
                 new LivemirrorException(SqlState.OUT_OF_MEMORY, "out of memory: " + failure.getMessage(), failure);
             default -> new LivemirrorException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
         };
-    }
-
-    /** Calls {@link #throwIfCancelled} on the task that the calling thread runs, if there is one. */
-    public static void throwIfCurrentTaskCancelled() {
-        if (Thread.currentThread() instanceof QueryThread thread && thread.currentTask != null) {
-            thread.currentTask.throwIfCancelled();
-        }
     }
 
     /** Runs {@code body} on a query thread, once per task. It runs even if the task is cancelled first. */
@@ -117,6 +122,17 @@ public final class QueryTask {
 
     /** Accounts for the time used, gives the slot to a more urgent request if there is one, and checks cancellation. */
     public void yieldSlot() {
+        yieldSlot(Long.MAX_VALUE);
+    }
+
+    /** Yields in a long computation on one batch. The thread may hold a lock that the slots' holders need, hence the timeout. */
+    void yieldInsideComputation() {
+        if (System.nanoTime() - QueryThread.getCurrent().accountedNanos >= MAX_COMPUTATION_SLICE_NANOS) {
+            yieldSlot(COMPUTATION_SLOT_TIMEOUT_NANOS);
+        }
+    }
+
+    private void yieldSlot(long timeoutNanos) {
         QueryThread thread = QueryThread.getCurrent();
         long nowNanos = System.nanoTime();
         if (nowNanos - thread.accountedNanos >= ACCOUNTING_INTERVAL_NANOS) {
@@ -130,7 +146,10 @@ public final class QueryTask {
                 if (mustMove) {
                     thread.moveToBackground();
                 }
-                thread.pool.acquireSlot(this, thread);
+                thread.pool.acquireSlot(this, thread, timeoutNanos);
+            }
+            if (thread.isInBackground()) {
+                HeapGuard.SYSTEM.waitForFreeHeap(0);
             }
         }
         throwIfCancelled();
@@ -168,20 +187,50 @@ public final class QueryTask {
     /**
      * Like {@link #waitUntil}, for a thread that outputs rows and may wait for as long as a client does not read. Such a
      * thread keeps its stack and buffers, so a task that has called this gets no helpers while many of them wait.
+     * They are reserved during the wait, with the {@code batchBytes} that the thread is about to output.
      */
-    public void waitForConsumer(BooleanSupplier condition) {
-        if (!hasOutput) {
-            hasOutput = true;
-        }
+    public void waitForConsumer(long batchBytes, BooleanSupplier condition) {
+        markStreaming();
         if (condition.getAsBoolean()) {
             return;
         }
         scheduler.suspendedThreadCount.incrementAndGet();
-        try {
+        try (MemoryReservation reservation = scheduler.suspendedMemory.createReservation()) {
+            reservation.resize(
+                    SUSPENDED_THREAD_BYTES + batchBytes, "a query that waits for its client (close other cursors)");
             waitUntil(condition);
         } finally {
             scheduler.suspendedThreadCount.decrementAndGet();
         }
+    }
+
+    /** States that a client may set the pace of the task's pipelines from now on. */
+    public void markStreaming() {
+        if (!isStreaming) {
+            isStreaming = true;
+        }
+    }
+
+    /**
+     * Returns how many bytes a stage may buffer after it has passed on {@code passedBytes}. A stream starts small, because
+     * most cursors are left open after one page, and stays small while many threads wait for clients.
+     */
+    public long computeStreamBufferBytes(long passedBytes, long maxBytes) {
+        if (!isStreaming) {
+            return maxBytes;
+        }
+        return scheduler.suspendedThreadCount.get() >= MAX_SUSPENDED_THREADS
+                ? MIN_STREAM_BUFFER_BYTES
+                : Math.clamp(passedBytes / STREAM_BUFFER_DIVISOR, MIN_STREAM_BUFFER_BYTES, maxBytes);
+    }
+
+    /** Returns the CPU time of the task's threads, or that of its longest remote fragment if that is more. Thread-safe. */
+    public long getCostNanos() {
+        return Math.max(runNanos.get(), remoteCostNanos.get());
+    }
+
+    public void recordRemoteCost(long costNanos) {
+        remoteCostNanos.accumulateAndGet(costNanos, Math::max);
     }
 
     /** Makes the threads in {@link #waitUntil} check their conditions again. */
@@ -224,7 +273,7 @@ public final class QueryTask {
         boolean hasCapacity = pool == scheduler.foreground
                 ? helperCount + 1 < Math.ceilDiv(scheduler.getSlotCount(), FOREGROUND_SLOT_DIVISOR)
                 : hasFreshnessLimit || pool.getWaitingCount() < 2 * pool.getSlotCount();
-        return hasCapacity && (!hasOutput || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
+        return hasCapacity && (!isStreaming || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
     }
 
     void waitIgnoringCancellation(BooleanSupplier condition) {

@@ -1,10 +1,9 @@
 package io.livemirror.execution.scheduler;
 
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.thread.TimeSlice;
-import io.livemirror.core.vector.BatchMemory;
-import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.PooledThreadBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
@@ -15,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A thread of the {@link QueryScheduler}. Its OS priority can be lowered, so that replay preempts it, but not raised. */
-final class QueryThread extends Thread implements BatchMemory {
+final class QueryThread extends Thread {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
@@ -39,17 +38,16 @@ final class QueryThread extends Thread implements BatchMemory {
     @Nullable
     QueryTask currentTask;
 
-    private final QueryScheduler scheduler;
-    /** The largest batch of the loops and the request that this thread is running. */
-    private final MemoryReservation batchReservation;
+    final ThreadBudget budget;
 
-    private boolean refusesReservations;
+    private final QueryScheduler scheduler;
+
     private volatile @Nullable SlotRequest grant;
 
     QueryThread(QueryScheduler scheduler, String name, SlotRequest firstRequest) {
         super(null, null, name, STACK_BYTES, false);
         this.scheduler = scheduler;
-        batchReservation = scheduler.memory.createReservation();
+        budget = new TaskBudget(scheduler.memory);
         pool = scheduler.foreground;
         grant = firstRequest;
         setDaemon(true);
@@ -63,36 +61,11 @@ final class QueryThread extends Thread implements BatchMemory {
     public void run() {
 
         TimeSlice.INTERACTIVE.applyToCurrentThread();
+        ThreadBudget.setCurrent(budget);
         boolean hasRun = runRequest(takeGrant());
         while (hasRun) {
             hasRun = runRequest(pool.waitForNextRequest(this));
         }
-    }
-
-    @Override
-    public void reserveBatchBytes(long byteCount) {
-        if (refusesReservations) {
-            throw new LivemirrorException(SqlState.OUT_OF_MEMORY, "a batch needs %d bytes".formatted(byteCount));
-        }
-        if (byteCount > getBatchBytes()) {
-            batchReservation.resize(byteCount, "a batch of long values");
-        }
-    }
-
-    @Override
-    public boolean setRefusesReservations(boolean refuses) {
-        boolean previous = refusesReservations;
-        refusesReservations = refuses;
-        return previous;
-    }
-
-    long getBatchBytes() {
-        return batchReservation.getReservedBytes();
-    }
-
-    /** Releases what was reserved since {@link #getBatchBytes} returned {@code previousBytes}. */
-    void restoreBatchBytes(long previousBytes) {
-        batchReservation.tryResize(previousBytes);
     }
 
     boolean isInBackground() {
@@ -121,9 +94,9 @@ final class QueryThread extends Thread implements BatchMemory {
         accountedNanos = nowNanos;
         long previousNanos = accountedCpuNanos;
         accountedCpuNanos = THREADS.getCurrentThreadCpuTime();
-        if (isInBackground() && accountedCpuNanos - reportedCpuNanos >= REPORT_INTERVAL_NANOS) {
+        if (accountedCpuNanos - reportedCpuNanos >= REPORT_INTERVAL_NANOS) {
             long waitNanos = Math.max(reportedWaitNanos, RunQueueClock.readWaitNanos());
-            scheduler.throttle.recordUsage(accountedCpuNanos - reportedCpuNanos, waitNanos - reportedWaitNanos);
+            pool.throttle.recordUsage(accountedCpuNanos - reportedCpuNanos, waitNanos - reportedWaitNanos);
             reportedCpuNanos = accountedCpuNanos;
             reportedWaitNanos = waitNanos;
         }
@@ -159,9 +132,29 @@ final class QueryThread extends Thread implements BatchMemory {
         } catch (RuntimeException | Error e) {
             LOGGER.error("query thread {} has an unhandled failure", getName(), e);
         } finally {
-            restoreBatchBytes(0);
+            budget.restoreUsage(ThreadBudget.Usage.NONE);
         }
         currentTask = null;
         return true;
+    }
+
+    private final class TaskBudget extends PooledThreadBudget {
+        TaskBudget(MemoryPool memory) {
+            super(memory);
+        }
+
+        @Override
+        protected void throwIfCancelled() {
+            if (currentTask != null) {
+                currentTask.throwIfCancelled();
+            }
+        }
+
+        @Override
+        protected void yieldIfDue() {
+            if (currentTask != null) {
+                currentTask.yieldInsideComputation();
+            }
+        }
     }
 }

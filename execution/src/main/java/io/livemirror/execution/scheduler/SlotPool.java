@@ -18,6 +18,8 @@ final class SlotPool {
     private static final int MAX_IDLE_THREADS_PER_SLOT = 4;
     private static final long IDLE_THREAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    final SlotThrottle throttle;
+
     private final int maxIdleThreadCount;
     private final Consumer<SlotRequest> threadFactory;
     private final PriorityQueue<SlotRequest> requests =
@@ -33,10 +35,11 @@ final class SlotPool {
     private volatile boolean isClosed;
 
     /** {@code threadFactory} starts a thread for a request that has a slot. */
-    SlotPool(int slotCount, Consumer<SlotRequest> threadFactory) {
+    SlotPool(int slotCount, int minSlotCount, Consumer<SlotRequest> threadFactory) {
         this.slotCount = slotCount;
         this.threadFactory = threadFactory;
         freeSlotCount = slotCount;
+        throttle = new SlotThrottle(minSlotCount, slotCount);
         maxIdleThreadCount = MAX_IDLE_THREADS_PER_SLOT * slotCount;
     }
 
@@ -69,19 +72,34 @@ final class SlotPool {
         return request;
     }
 
-    synchronized void withdrawRequest(SlotRequest request) {
-        if (requests.remove(request)) {
-            publishQueue();
-        }
+    /** Returns false if the request has already been granted. */
+    synchronized boolean withdrawRequest(SlotRequest request) {
+        boolean wasWaiting = requests.remove(request);
+        publishQueue();
+        return wasWaiting;
     }
 
     void acquireSlot(QueryTask task, QueryThread thread) {
-        if (!takeSlotOrEnqueue(new SlotRequest(this, task, null, thread))) {
-            while (thread.takeGrant() == null) {
-                LockSupport.park(this);
+        acquireSlot(task, thread, Long.MAX_VALUE);
+    }
+
+    /** After {@code timeoutNanos} without a free slot, the thread takes one beyond the pool's count. */
+    void acquireSlot(QueryTask task, QueryThread thread, long timeoutNanos) {
+        SlotRequest request = new SlotRequest(this, task, null, thread);
+        if (!takeSlotOrEnqueue(request)) {
+            long startNanos = System.nanoTime();
+            while (thread.takeGrant() == null
+                    && !(System.nanoTime() - startNanos >= timeoutNanos && takeExtraSlot(request))) {
+                LockSupport.parkNanos(this, timeoutNanos);
             }
         }
         thread.startTimeSlice();
+    }
+
+    private synchronized boolean takeExtraSlot(SlotRequest request) {
+        boolean wasWaiting = withdrawRequest(request);
+        freeSlotCount = freeSlotCount - (wasWaiting ? 1 : 0);
+        return wasWaiting;
     }
 
     void releaseSlot() {

@@ -38,13 +38,13 @@ class LongValueTest {
             assertThat(harness.runPlan(new PlanNode.Filter(table, isMatch))).containsExactly(rows.get(650));
 
             assertThatThrownBy(() -> harness.runPlan(new PlanNode.Project(table, List.of(REPEATED))))
-                    .hasMessageStartingWith("out of memory: a batch of long values");
+                    .hasMessageStartingWith("out of memory: a computation on long values");
 
             PlanNode shortTable =
                     harness.createTable(List.of(DataType.INTEGER), createRows(ROW_COUNT, _ -> createRow(4000L)));
             assertThatThrownBy(
                             () -> harness.runPlan(new PlanNode.Project(shortTable, Collections.nCopies(20, REPEATED))))
-                    .hasMessageStartingWith("out of memory: a batch of long values");
+                    .hasMessageStartingWith("out of memory: a computation on long values");
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Values;
 import io.livemirror.execution.memory.MemoryPool;
 import java.time.Duration;
@@ -31,12 +32,12 @@ final class QuerySchedulerTest {
             QueryTask task = scheduler.createTask(false);
             Runnable query = () -> {
                 task.runParallel(1, () -> _ -> {
-                    Values.checkByteCount(2 << 20);
+                    Values.checkByteCount(32 << 10);
                     assertThat(memory.getReservedBytes()).isZero();
                     Values.checkByteCount(8 << 20);
                     assertThat(memory.getReservedBytes()).isEqualTo(32 << 20);
                     assertThatThrownBy(() -> Values.checkByteCount(20 << 20))
-                            .hasMessageStartingWith("out of memory: a batch of long values needs 83886080 bytes");
+                            .hasMessageStartingWith("out of memory: a computation on long values needs 83886080 bytes");
                 });
                 assertThat(memory.getReservedBytes()).isZero();
             };
@@ -153,15 +154,39 @@ final class QuerySchedulerTest {
 
     @Test
     void throttleRemovesSlotsWhileThreadsWaitForCoresAndRestoresThem() {
-        SlotPool pool = new SlotPool(16, _ -> {});
-        BackgroundThrottle throttle = new BackgroundThrottle(pool);
-        List<Integer> slotCounts = new ArrayList<>();
+        SlotThrottle throttle = new SlotThrottle(4, 16);
+        List<Integer> slotCounts = new ArrayList<>(List.of(16));
         for (int tick = 0; tick < 9; tick++) {
-            throttle.recordUsage(100, tick < 7 ? 90 : 1);
-            throttle.adjustSlotCount();
-            slotCounts.add(pool.getSlotCount());
+            int slotCount = slotCounts.getLast();
+            throttle.recordUsage(60L * slotCount, tick < 7 ? 40L * slotCount : 1);
+            slotCounts.add(throttle.computeSlotCount(slotCount, 100));
         }
-        assertThat(slotCounts).containsExactly(12, 9, 6, 4, 4, 4, 4, 5, 6);
+        assertThat(slotCounts).containsExactly(16, 12, 9, 6, 4, 4, 4, 4, 5, 6);
+    }
+
+    @Test
+    void throttleSparesAPoolThatIsNearlyIdle() {
+        SlotThrottle throttle = new SlotThrottle(4, 16);
+        throttle.recordUsage(50, 50);
+        assertThat(throttle.computeSlotCount(16, 100)).isEqualTo(16);
+    }
+
+    @Test
+    void longComputationLeavesTheForegroundAndCanBeCancelled() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask endless = scheduler.createTask(false);
+            CompletableFuture<Void> result = CompletableFuture.runAsync(
+                    () -> {
+                        while (true) {
+                            ThreadBudget.checkCancellation();
+                        }
+                    },
+                    endless::start);
+            scheduler
+                    .createTask(true)
+                    .start(() -> endless.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "cancelled")));
+            assertThatThrownBy(result::join).hasRootCauseMessage("cancelled");
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.livemirror.server.node;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.server.config.MemoryLayout;
 import java.io.File;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class NodeLauncher {
                 "@" + home.resolve("bin/node.options"),
                 "-Xms" + (memory.heapBytes() >> 20) + "m",
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
+                "-XX:SoftMaxHeapSize=" + (long) (HeapGuard.MAX_USED_FRACTION * (memory.heapBytes() >> 20)) + "m",
                 "-XX:MaxDirectMemorySize=" + ((memory.networkBytes() + memory.storageBytes()) >> 20) + "m"));
         if (stopsWithCaller) {
             command.add(

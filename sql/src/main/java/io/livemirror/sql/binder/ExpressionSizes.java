@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
 import java.util.IdentityHashMap;
 
 /** Limits the size of bound expressions. BETWEEN and a simple CASE repeat an operand, so nesting them doubles it. */
@@ -21,6 +22,11 @@ final class ExpressionSizes {
     }
 
     private long countNodes(Expression expression) {
+        if (expression instanceof Literal
+                || (expression instanceof Expression.Cast cast && cast.operand() instanceof Literal)) {
+            // The cast of a constant, which may be implicit, is folded into it.
+            return 1;
+        }
         Long cached = nodeCounts.get(expression);
         if (cached != null) {
             return cached;

@@ -2,8 +2,10 @@ package io.livemirror.sql.planner;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.binder.NamedColumn;
@@ -23,17 +25,16 @@ import org.jspecify.annotations.Nullable;
 public final class CachingQueryPlanner implements QueryPlanner {
     private record Key(String statementText, List<DataType> parameterTypes) {}
 
-    private record Entry(PlannedQuery query, PlanDependencies dependencies) {}
+    private record Entry(PlannedQuery query, PlanDependencies dependencies, long byteCount) {}
 
-    /** Bounds memory: the size of a plan is roughly proportional to the length of its text. */
-    private static final int MAX_TOTAL_TEXT_LENGTH = 1 << 20;
+    private static final long MAX_TOTAL_BYTES = HeapShare.PLAN_CACHE.getBytes();
 
     private static final int MAX_ENTRY_COUNT = 1024;
 
     /** In order of last use. */
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(MAX_ENTRY_COUNT, 0.75f, true);
 
-    private int totalTextLength;
+    private long totalBytes;
 
     @Override
     public PlannedQuery planQuery(
@@ -42,8 +43,9 @@ public final class CachingQueryPlanner implements QueryPlanner {
         Entry entry = findEntry(key);
         if (entry == null || !entry.dependencies.isCurrent(lookup)) {
             PlanDependencies dependencies = new PlanDependencies();
+            PlannedQuery query = createPlan(select.query(), key.parameterTypes, dependencies.wrapLookup(lookup));
             entry = new Entry(
-                    createPlan(select.query(), key.parameterTypes, dependencies.wrapLookup(lookup)), dependencies);
+                    query, dependencies, 2L * statementText.length() + PlanNodes.estimateRetainedBytes(query.plan()));
             addEntry(key, entry);
         }
         return entry.query;
@@ -78,11 +80,12 @@ public final class CachingQueryPlanner implements QueryPlanner {
     }
 
     private synchronized void addEntry(Key key, Entry entry) {
-        if (key.statementText.length() <= MAX_TOTAL_TEXT_LENGTH / 4 && entries.put(key, entry) == null) {
-            totalTextLength += key.statementText.length();
+        if (entry.byteCount <= MAX_TOTAL_BYTES / 4) {
+            Entry replaced = entries.put(key, entry);
+            totalBytes += entry.byteCount - (replaced == null ? 0 : replaced.byteCount);
         }
-        while (entries.size() > MAX_ENTRY_COUNT || totalTextLength > MAX_TOTAL_TEXT_LENGTH) {
-            totalTextLength -= entries.pollFirstEntry().getKey().statementText.length();
+        while (entries.size() > MAX_ENTRY_COUNT || totalBytes > MAX_TOTAL_BYTES) {
+            totalBytes -= entries.pollFirstEntry().getValue().byteCount;
         }
     }
 }

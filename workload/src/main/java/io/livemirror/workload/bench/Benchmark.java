@@ -72,7 +72,8 @@ public final class Benchmark {
             if (settings.defect() != null) {
                 run.getChanges().getFeeds().getFirst().injectDefect(settings.defect(), window.interpolateTime(0.25));
             }
-            ScenarioActivity activity = new ScenarioActivity(settings.scenario(), run, window, monitor, report);
+            ScenarioActivity activity = new ScenarioActivity(
+                    settings.scenario(), settings.scenarioClientCount(), run, window, monitor, report);
             ScanComparison comparison = new ScanComparison(run, cluster, report, progress);
             FutureTask<Boolean> background = new FutureTask<>(() -> {
                 activity.runActivity();

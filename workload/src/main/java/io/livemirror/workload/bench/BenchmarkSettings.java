@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BenchmarkSettings(
         Scenario scenario,
+        int scenarioClientCount,
         Workload workload,
         QueryMix queryMix,
         Duration warmUp,

@@ -15,8 +15,12 @@ public enum Scenario {
     LONG_SCAN,
     /** Holds 60 scans open, each at its own snapshot. */
     OVERLAPPING_SCANS,
-    /** Keeps 60 analyst scans running at once. */
+    /** Keeps many analyst scans running at once. */
     CONCURRENT_SCANS,
+    /** Leaves many cursors over all columns open after their first page, as SQL editors do. */
+    OPEN_CURSORS,
+    /** Adds dashboards that bypass the cache and refresh without a pause, so that they ask for more CPU than there is. */
+    DASHBOARD_OVERLOAD,
     /** Also runs the stuck-parcel query without the cache, every 5 seconds. */
     UNCACHED_SCAN,
     /** Deletes, updates and changes keys in files that are being rewritten, and audits whole tables meanwhile. */
@@ -39,6 +43,15 @@ public enum Scenario {
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Returns how many connections the scenario adds, if it adds many. */
+    public int getDefaultClientCount() {
+        return switch (this) {
+            case OPEN_CURSORS -> 600;
+            case DASHBOARD_OVERLOAD -> 240;
+            default -> 60;
+        };
     }
 
     public ChangeMix createChangeMix(long rate, int bulkChangeCount) {

@@ -12,12 +12,16 @@ import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -29,7 +33,10 @@ import java.util.stream.IntStream;
 
 /** What a scenario does beside the ordinary load, and the criteria that it adds. */
 final class ScenarioActivity {
-    private static final int SCAN_COUNT = 60;
+    private static final int CURSOR_PAGE_ROW_COUNT = 100;
+    /** Differs from the limit of ordinary dashboards, whose figures therefore exclude the added ones. */
+    private static final Duration OVERLOAD_FRESHNESS_LIMIT = Duration.ofMillis(100);
+
     private static final long UNCACHED_SCAN_INTERVAL_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
     private static final double MAX_UNCACHED_SCAN_MILLIS = 1_000;
     private static final long RELEASE_WAIT_MICROS = 45 * Timestamps.MICROS_PER_SECOND;
@@ -44,14 +51,22 @@ final class ScenarioActivity {
     private static final double MAX_BULK_DELAY_MILLIS_PER_MILLION_CHANGES = 1_000;
 
     private final Scenario scenario;
+    private final int clientCount;
     private final LoadRun run;
     private final TimeWindow window;
     private final ResourceMonitor monitor;
     private final Report report;
     private final List<TimeWindow> disruptions = new CopyOnWriteArrayList<>();
 
-    ScenarioActivity(Scenario scenario, LoadRun run, TimeWindow window, ResourceMonitor monitor, Report report) {
+    ScenarioActivity(
+            Scenario scenario,
+            int clientCount,
+            LoadRun run,
+            TimeWindow window,
+            ResourceMonitor monitor,
+            Report report) {
         this.scenario = scenario;
+        this.clientCount = clientCount;
         this.run = run;
         this.window = window;
         this.monitor = monitor;
@@ -65,9 +80,9 @@ final class ScenarioActivity {
 
     /** Returns whether {@code query} has a dashboard's template but was sent by this scenario, without the cache. */
     boolean isUncachedScan(Observation query) {
-        return scenario == Scenario.UNCACHED_SCAN
-                && query.template() == QueryTemplate.STUCK_PARCELS
-                && query.maxStalenessMicros() == 0;
+        return (scenario == Scenario.UNCACHED_SCAN || scenario == Scenario.DASHBOARD_OVERLOAD)
+                && query.template().getRole() == QueryRole.DASHBOARD
+                && query.maxStalenessMicros() != Timestamps.toMicros(QueryDriver.FRESHNESS_LIMIT);
     }
 
     /** Runs during the measurement, and returns when its work is complete. */
@@ -75,8 +90,15 @@ final class ScenarioActivity {
         Timestamps.sleepUntil(window.startMicros());
         switch (scenario) {
             case LONG_SCAN -> runSlowScans(1);
-            case OVERLAPPING_SCANS -> runSlowScans(SCAN_COUNT);
-            case CONCURRENT_SCANS -> runConcurrentScans();
+            case OVERLAPPING_SCANS -> runSlowScans(clientCount);
+            case CONCURRENT_SCANS ->
+                runConcurrentScans(
+                        QueryRole.ANALYST, new QuerySession.Settings(LoadRun.DRAIN_TIMEOUT, Duration.ZERO, true));
+            case DASHBOARD_OVERLOAD ->
+                runConcurrentScans(
+                        QueryRole.DASHBOARD,
+                        new QuerySession.Settings(LoadRun.DRAIN_TIMEOUT, OVERLOAD_FRESHNESS_LIMIT, false));
+            case OPEN_CURSORS -> runInParallel(clientCount, this::holdCursor);
             case UNCACHED_SCAN -> runUncachedScans();
             case REWRITE_RACE -> auditRepeatedly();
             case SOURCE_DOWN -> silenceSource();
@@ -122,28 +144,71 @@ final class ScenarioActivity {
         report.putFigure(figureName, usage == null ? null : field.applyAsDouble(usage) / (1 << 30));
     }
 
-    private void runConcurrentScans() {
-        List<QueryTemplate> templates = QueryTemplate.listByRole(QueryRole.ANALYST);
+    /** Each client sends its next query when the last has ended, and stops at a failure other than a stale snapshot. */
+    private void runConcurrentScans(QueryRole role, QuerySession.Settings settings) {
+        List<QueryTemplate> templates = QueryTemplate.listByRole(role);
         AtomicLong nextScanNumber = new AtomicLong();
-        List<Observation> scans = runInParallel(SCAN_COUNT, index -> {
+        List<Observation> scans = runInParallel(clientCount, index -> {
             List<Observation> completed = new ArrayList<>();
-            try (QuerySession session = new QuerySession(
-                    run.getEndpoints(),
-                    index,
-                    new QuerySession.Settings(QueryDriver.ANALYST_TIMEOUT, Duration.ZERO, true))) {
-                while (window.containsTime(Timestamps.getCurrentMicros())
-                        && (completed.isEmpty() || completed.getLast().answer() != null)) {
+            waitForConnectionTurn(index);
+            try (QuerySession session = new QuerySession(run.getEndpoints(), index, settings)) {
+                while (window.containsTime(Timestamps.getCurrentMicros())) {
                     long scanNumber = nextScanNumber.incrementAndGet();
-                    QueryTemplate template = templates.get((int) (scanNumber % templates.size()));
-                    completed.add(session.executeQuery(
-                            template, -scanNumber, Timestamps.getCurrentMicros(), scanNumber <= templates.size()));
+                    long parameter =
+                            role == QueryRole.ANALYST ? -scanNumber : scanNumber % QueryTemplate.PARAMETER_SET_COUNT;
+                    Observation scan = session.executeQuery(
+                            templates.get((int) (scanNumber % templates.size())),
+                            parameter,
+                            Timestamps.getCurrentMicros(),
+                            scanNumber <= templates.size());
+                    completed.add(scan);
+                    if (scan.wasRefused()) {
+                        Timestamps.sleepUntil(scan.receivedMicros() + Timestamps.MICROS_PER_SECOND);
+                    } else if (scan.answer() == null) {
+                        break;
+                    }
                 }
             }
             return completed;
         });
         scans.forEach(run::recordObservation);
+        requireAnswers(scans.stream().filter(scan -> !scan.wasRefused()).toList());
+        long answerCount = scans.stream()
+                .filter(scan -> scan.answer() != null && window.containsTime(scan.receivedMicros()))
+                .count();
         report.putFigure(
-                "concurrent_scans_per_second", scans.size() * 1e6 / (window.endMicros() - window.startMicros()));
+                "concurrent_scans_per_second", answerCount * 1e6 / (window.endMicros() - window.startMicros()));
+    }
+
+    /** Spreads the clients' connections over the first tenth of the measurement. */
+    private void waitForConnectionTurn(int clientIndex) {
+        Timestamps.sleepUntil(window.interpolateTime(0.1 * clientIndex / clientCount));
+    }
+
+    /** Reads one page of a cursor, and the next when the measurement ends. */
+    private List<Observation> holdCursor(int clientIndex) {
+        waitForConnectionTurn(clientIndex);
+        try (QuerySession session = new QuerySession(
+                        run.getEndpoints(),
+                        clientIndex,
+                        new QuerySession.Settings(QueryDriver.ANALYST_TIMEOUT, Duration.ZERO, true));
+                Statement statement = session.getConnection().createStatement()) {
+            session.getConnection().setAutoCommit(false);
+            statement.setFetchSize(CURSOR_PAGE_ROW_COUNT);
+            ResultSet rows = statement.executeQuery("SELECT * FROM parcel");
+            Set<Long> parcelIds = new HashSet<>();
+            while (parcelIds.size() < 2 * CURSOR_PAGE_ROW_COUNT) {
+                if (!rows.next() || !parcelIds.add(rows.getLong("parcel_id"))) {
+                    throw new SQLException("it ended or repeated a row after rowCount=" + parcelIds.size());
+                }
+                if (parcelIds.size() == CURSOR_PAGE_ROW_COUNT) {
+                    Timestamps.sleepUntil(window.endMicros());
+                }
+            }
+            return List.of();
+        } catch (SQLException e) {
+            throw new IllegalStateException("cursor %d failed: %s".formatted(clientIndex, e.getMessage()), e);
+        }
     }
 
     private void runUncachedScans() {

@@ -54,6 +54,14 @@ public final class BenchCommand extends MeasurementCommand {
             description = "The changes per bulk transaction in the large-transaction scenario.")
     int bulkChangeCount = 1_000_000;
 
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description =
+                    "The connections that a scenario adds. The defaults are 60 scans, 600 cursors or 240 dashboards.")
+    @Nullable
+    Integer clientCount;
+
     @Option(names = "--no-queries", description = "Runs only the lag probes.")
     boolean omitsQueries;
 
@@ -88,6 +96,8 @@ public final class BenchCommand extends MeasurementCommand {
         long rate = workloadOptions.rate;
         WorkloadOptions.checkOption(rate > 0, "--rate is " + rate + ", expected a positive value");
         WorkloadOptions.checkOption(duration.toSeconds() >= 5, "--duration must be at least 5s");
+        WorkloadOptions.checkOption(
+                clientCount == null || clientCount > 0, "--clients is " + clientCount + ", expected a positive value");
         if (scenario == Scenario.SINGLE_SOURCE) {
             workloadOptions.sourceCount = 1;
         }
@@ -120,6 +130,7 @@ public final class BenchCommand extends MeasurementCommand {
                 : Long.MAX_VALUE;
         return new BenchmarkSettings(
                 scenario,
+                clientCount == null ? scenario.getDefaultClientCount() : clientCount,
                 workload,
                 queryMix,
                 warmUp,

@@ -2,6 +2,7 @@ package io.livemirror.execution.function.regex;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.function.regex.RegexNode.Alternation;
 import io.livemirror.execution.function.regex.RegexNode.CharacterSet;
 import io.livemirror.execution.function.regex.RegexNode.Constraint;
@@ -10,7 +11,6 @@ import io.livemirror.execution.function.regex.RegexNode.Lookaround;
 import io.livemirror.execution.function.regex.RegexNode.Preference;
 import io.livemirror.execution.function.regex.RegexNode.Repetition;
 import io.livemirror.execution.function.regex.RegexNode.Sequence;
-import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -324,7 +324,7 @@ final class RegexParser {
         if (!ignoresCase) {
             return range;
         }
-        QueryTask.throwIfCurrentTaskCancelled();
+        ThreadBudget.checkCancellation();
         int[] otherCases = IntStream.rangeClosed(first, Math.min(last, CharacterRules.LAST_CASED_CODE_POINT))
                 .flatMap(character -> IntStream.of(rules.toLowerCase(character), rules.toUpperCase(character)))
                 .filter(range.negate())

@@ -1,0 +1,49 @@
+package io.livemirror.cluster.query;
+
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.TableScans;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The CPU time that recent plans took on their busiest node, by which their next runs are admitted. Thread-safe. */
+final class QueryCosts {
+    private static final int SLOT_COUNT = 4096;
+    private static final long ESTIMATED_NANOS_PER_ROW = 2;
+
+    /** Indexed by the plan's identity hash, so that no plan stays reachable. A collision only misjudges one run. */
+    private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
+
+    private record Entry(int planHash, long lastNanos, long previousNanos) {}
+
+    /** Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the row counts. */
+    long predictCostNanos(PlanNode plan, IntToLongFunction estimatedRowCounts) {
+        Entry entry = findEntry(plan);
+        if (entry != null) {
+            return Math.min(entry.lastNanos, entry.previousNanos);
+        }
+        AtomicLong rowCount = new AtomicLong();
+        PlanNodes.visitNodes(plan, node -> {
+            if (node instanceof PlanNode.TableScan scan && !TableScans.isKeyLookup(scan)) {
+                rowCount.addAndGet(estimatedRowCounts.applyAsLong(scan.table().id()));
+            }
+        });
+        return rowCount.get() * ESTIMATED_NANOS_PER_ROW;
+    }
+
+    void recordCost(PlanNode plan, long costNanos) {
+        Entry previous = findEntry(plan);
+        int planHash = System.identityHashCode(plan);
+        entries.set(
+                planHash & (SLOT_COUNT - 1),
+                new Entry(planHash, costNanos, previous == null ? costNanos : previous.lastNanos));
+    }
+
+    private @Nullable Entry findEntry(PlanNode plan) {
+        int planHash = System.identityHashCode(plan);
+        Entry entry = entries.get(planHash & (SLOT_COUNT - 1));
+        return entry != null && entry.planHash == planHash ? entry : null;
+    }
+}

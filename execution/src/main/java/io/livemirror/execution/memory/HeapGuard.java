@@ -1,0 +1,79 @@
+package io.livemirror.execution.memory;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps the last part of the heap for replay. If the heap fills before the concurrent collector has finished, every thread
+ * that allocates stalls, so long statements stop allocating earlier. If a full collection then frees too little, something
+ * holds more than it has reserved, and they fail.
+ */
+public final class HeapGuard {
+    /** A node's collector is told to stay below this share of the heap. */
+    public static final double MAX_USED_FRACTION = 0.85;
+
+    private static final double MAX_LIVE_FRACTION = 0.8;
+    private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long FULL_COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** The guard of this JVM's heap. */
+    public static final HeapGuard SYSTEM = new HeapGuard(
+            Runtime.getRuntime().maxMemory(),
+            () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory(),
+            System::gc);
+
+    private final long heapBytes;
+    private final LongSupplier usedBytesReader;
+    private final Runnable fullCollection;
+    private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
+    private volatile long usedBytes;
+    private long collectionEndNanos = System.nanoTime();
+    private long liveBytes;
+
+    HeapGuard(long heapBytes, LongSupplier usedBytesReader, Runnable fullCollection) {
+        this.heapBytes = heapBytes;
+        this.usedBytesReader = usedBytesReader;
+        this.fullCollection = fullCollection;
+    }
+
+    /** Waits until the heap has room for {@code byteCount} besides replay's part, or fails with SQLSTATE 53200. */
+    public void waitForFreeHeap(long byteCount) {
+        long startNanos = System.nanoTime();
+        for (long nowNanos = startNanos;
+                sampleUsedBytes(nowNanos) + byteCount > MAX_USED_FRACTION * heapBytes;
+                nowNanos = System.nanoTime()) {
+            if (nowNanos - startNanos > FULL_COLLECTION_DELAY_NANOS) {
+                checkLiveBytes(startNanos, byteCount);
+                return;
+            }
+            LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
+        }
+    }
+
+    private long sampleUsedBytes(long nowNanos) {
+        long dueNanos = nextSampleNanos.get();
+        if (nowNanos - dueNanos >= 0 && nextSampleNanos.compareAndSet(dueNanos, nowNanos + SAMPLE_INTERVAL_NANOS)) {
+            usedBytes = usedBytesReader.getAsLong();
+        }
+        return usedBytes;
+    }
+
+    /** The threads that wait together share one collection. */
+    private synchronized void checkLiveBytes(long waitStartNanos, long byteCount) {
+        if (collectionEndNanos - waitStartNanos <= 0) {
+            fullCollection.run();
+            liveBytes = usedBytesReader.getAsLong();
+            collectionEndNanos = System.nanoTime();
+        }
+        if (liveBytes + byteCount > MAX_LIVE_FRACTION * heapBytes) {
+            throw new LivemirrorException(
+                    SqlState.OUT_OF_MEMORY,
+                    "out of memory: %d of the node's %d MiB of heap are in use, and the rest is reserved for replay"
+                            .formatted(liveBytes >> 20, heapBytes >> 20));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.livemirror.execution.memory;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.thread.ThreadBudget;
+
+/** A thread's budget whose memory comes from a {@link MemoryPool}. */
+public abstract class PooledThreadBudget extends ThreadBudget {
+    private static final long MIN_GUARDED_BYTES = 2 << 20;
+
+    private final MemoryReservation reservation;
+
+    protected PooledThreadBudget(MemoryPool pool) {
+        reservation = pool.createReservation();
+    }
+
+    @Override
+    protected final void resizeReservation(long byteCount) {
+        long previousBytes = reservation.getReservedBytes();
+        reservation.resize(byteCount, "a computation on long values");
+        if (byteCount > Math.max(previousBytes, MIN_GUARDED_BYTES)) {
+            try {
+                HeapGuard.SYSTEM.waitForFreeHeap(byteCount - previousBytes);
+            } catch (LivemirrorException e) {
+                reservation.tryResize(previousBytes);
+                throw e;
+            }
+        }
+    }
+}

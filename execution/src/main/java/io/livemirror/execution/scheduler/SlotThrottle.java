@@ -1,0 +1,44 @@
+package io.livemirror.execution.scheduler;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Limits a pool to the cores that other work leaves idle. A low OS priority alone does not protect replay: when no core is
+ * idle, Linux wakes a replay thread on a core that may be running another one (journal/query-scheduler.md). The signal is
+ * the time that the pool's threads wait in the OS run queue, which also reflects other processes, and excludes waits for I/O.
+ */
+final class SlotThrottle {
+    /** The run queue wait, relative to CPU time, above which the machine counts as saturated. */
+    private static final double MAX_WAIT_RATIO = 0.25;
+
+    /** These slots are never removed, so that queries progress on a saturated machine. */
+    private final int minSlotCount;
+
+    private final int maxSlotCount;
+    private final LongAdder cpuNanos = new LongAdder();
+    private final LongAdder waitNanos = new LongAdder();
+
+    SlotThrottle(int minSlotCount, int maxSlotCount) {
+        this.minSlotCount = minSlotCount;
+        this.maxSlotCount = maxSlotCount;
+    }
+
+    /** Adds a thread's CPU time and run queue wait since its previous report. Thread-safe. */
+    void recordUsage(long addedCpuNanos, long addedWaitNanos) {
+        cpuNanos.add(addedCpuNanos);
+        waitNanos.add(addedWaitNanos);
+    }
+
+    /**
+     * Returns the next slot count, {@code elapsedNanos} after the last call. On a saturated machine, a pool that occupied more
+     * than half its minimum is cut to a quarter less than it occupied. Otherwise it gains a slot.
+     */
+    int computeSlotCount(int slotCount, long elapsedNanos) {
+        long usedNanos = cpuNanos.sumThenReset();
+        long waitedNanos = waitNanos.sumThenReset();
+
+        double occupiedCount = Math.min(slotCount, (double) (usedNanos + waitedNanos) / elapsedNanos);
+        boolean isExcessive = waitedNanos > MAX_WAIT_RATIO * usedNanos && 2 * occupiedCount > minSlotCount;
+        return Math.clamp(isExcessive ? (int) (0.75 * occupiedCount) : slotCount + 1, minSlotCount, maxSlotCount);
+    }
+}

@@ -1,0 +1,23 @@
+package io.livemirror.execution.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class HeapGuardTest {
+    private final AtomicLong usedBytes = new AtomicLong(900);
+
+    @Test
+    void continuesOnceACollectionHasFreedTheHeap() {
+        new HeapGuard(1000, usedBytes::get, () -> usedBytes.set(300)).waitForFreeHeap(100);
+        assertThat(usedBytes).hasValue(300);
+    }
+
+    @Test
+    void failsIfTheHeapStaysFull() {
+        assertThatThrownBy(() -> new HeapGuard(1000, usedBytes::get, () -> {}).waitForFreeHeap(0))
+                .hasMessageContaining("reserved for replay");
+    }
+}
