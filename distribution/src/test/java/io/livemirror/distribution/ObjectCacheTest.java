@@ -24,6 +24,7 @@ import io.livemirror.objectstore.S3Settings;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
+import io.livemirror.storage.object.ObjectReferences;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.SpillDirectory;
 import io.livemirror.storage.object.UploadTerm;
@@ -154,24 +155,15 @@ class ObjectCacheTest {
         }
         openFiles(4 * FILE_BYTES, deletedNames);
         IntStream.range(0, FILE_COUNT).forEach(fileIndex -> assertColumn(fileIndex, 2));
-        new SourceObjects(uploadStore, spills, 1).deleteObjects(deletedNames::contains);
+        for (ObjectName name : deletedNames) {
+            uploadStore.delete("sources/1/" + name);
+        }
 
         IntStream.range(0, FILE_COUNT).forEach(fileIndex -> assertColumn(fileIndex, 2));
         assertThatThrownBy(() -> IntStream.range(0, FILE_COUNT * COLUMN_COUNT)
                         .forEach(index -> assertColumn(index / COLUMN_COUNT, index % COLUMN_COUNT)))
                 .isInstanceOf(LivemirrorException.class)
-                .hasMessageContaining("cannot fetch data file");
-    }
-
-    @Test
-    void retainedFileOutlivesItsObjectAndEviction() throws IOException {
-        List<ObjectName> fileNames = new ArrayList<>(names);
-        fileNames.set(0, uploadFile(0));
-        openFiles(FILE_BYTES, fileNames);
-        ((FileData) groups.getFirst().getData()).retainLocally();
-        new SourceObjects(store, spills, 1).deleteObjects(fileNames.getFirst()::equals);
-        IntStream.range(1, FILE_COUNT).forEach(fileIndex -> assertColumn(fileIndex, 0));
-        IntStream.range(0, COLUMN_COUNT).forEach(columnIndex -> assertColumn(0, columnIndex));
+                .hasMessageContaining("is missing from the object store");
     }
 
     @Test
@@ -259,7 +251,8 @@ class ObjectCacheTest {
     }
 
     private RowGroup openFile(ObjectName name) throws IOException {
-        FileData file = FileData.openObject(new SourceObjects(store, spills, 1), name, Download.BACKGROUND);
+        FileData file = FileData.openObject(
+                new SourceObjects(store, spills, new ObjectReferences(), 1), name, Download.BACKGROUND);
         return RowGroup.createForFile(file, 0, ROW_COUNT, 0, null);
     }
 
@@ -284,7 +277,7 @@ class ObjectCacheTest {
     }
 
     private static ObjectName uploadFile(int fileIndex) throws IOException {
-        SourceObjects objects = new SourceObjects(uploadStore, spills, 1);
+        SourceObjects objects = new SourceObjects(uploadStore, spills, new ObjectReferences(), 1);
         try (MemoryBudget budget = new MemoryBudget(64 << 20, Runnable::run);
                 WriteBuffer buffer = new WriteBuffer(SCHEMA, budget);
                 ObjectOutput output = objects.createOutput()) {

@@ -61,13 +61,19 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     @Override
     public byte[] get(String key) throws IOException {
-        return Files.readAllBytes(resolveKey(key));
+        try {
+            return Files.readAllBytes(resolveKey(key));
+        } catch (NoSuchFileException e) {
+            throw new NoSuchFileException(key);
+        }
     }
 
     @Override
     public MemorySegment map(String key, Arena arena) throws IOException {
         try (FileChannel channel = FileChannel.open(resolveKey(key), READ)) {
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        } catch (NoSuchFileException e) {
+            throw new NoSuchFileException(key);
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Immutable objects that all nodes share. Keys are slash-separated paths. An object is durable and complete when its
  * put returns, and absent before. All methods block and are thread-safe; a missing object is a
- * {@link java.nio.file.NoSuchFileException}.
+ * {@link java.nio.file.NoSuchFileException} whose file is the key.
  */
 public interface ObjectStore extends AutoCloseable {
     /** Stores {@code content}, in small synced chunks so that it does not delay the log's writes to the same disk. */

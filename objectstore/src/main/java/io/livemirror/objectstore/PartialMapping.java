@@ -1,7 +1,6 @@
 package io.livemirror.objectstore;
 
 import io.livemirror.core.file.RangeLoader;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.function.BooleanSupplier;
 
@@ -24,7 +23,4 @@ public interface PartialMapping extends RangeLoader {
      * true, with a volatile write, before it checks {@link #getGeneration}.
      */
     default void allowEviction(long endOffset, BooleanSupplier hasReaders) {}
-
-    /** Ends eviction and loads every byte, so that the mapping outlives the object's deletion. */
-    default void retainObject() throws IOException {}
 }

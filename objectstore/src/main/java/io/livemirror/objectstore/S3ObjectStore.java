@@ -137,11 +137,5 @@ public final class S3ObjectStore implements ObjectStore {
         public void allowEviction(long endOffset, BooleanSupplier hasReaders) {
             object.putUse(segment.scope(), endOffset, hasReaders);
         }
-
-        @Override
-        public void retainObject() throws IOException {
-            object.putUse(segment.scope(), 0, () -> true);
-            fetcher.loadRange(object, 0, object.size, 0);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.storage;
 
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.object.ObjectName;
@@ -108,13 +109,33 @@ public interface SourceStore extends AutoCloseable {
     /** Returns the number of changes so far that found an unexpected or a missing key. Thread-safe. */
     long getAnomalyCount();
 
-    /** Returns the error of a table whose rows a corrupt object has made unreadable, or null. Thread-safe. */
+    /** Returns the error of a corrupt or missing object that this store needs, or of a discarded table, or null. Thread-safe. */
     @Nullable
     String findCorruption();
 
-    /** Returns a corrupt object whose repair would bring a table's rows back, or null. Any thread may call it. */
-    @Nullable
-    ObjectName findRepairableObject();
+    /** Returns the corrupt or missing objects that this store needs. Thread-safe. */
+    List<ObjectName> listDamagedObjects();
+
+    /**
+     * Returns whether one of those has made a table unreadable. The store then uploads nothing, and only a restore after
+     * the repair brings the table back. Thread-safe.
+     */
+    boolean hasUnreadableTable();
+
+    /** Reports damage that was found without this store. Thread-safe. */
+    void recordDamage(UnreadableFileException error);
+
+    /** States that an object is valid again. Thread-safe. */
+    void recordRepair(ObjectName name);
+
+    /** Makes the uploader replace the last checkpoint, if {@code damagedName} is its manifest or one of its deletion objects. */
+    void replaceCheckpointMetadata(ObjectName damagedName);
+
+    /** Lets checkpoints continue without the rows of the unreadable tables. Only an operator's command may call it. */
+    void discardUnreadableRows();
+
+    /** Returns the objects of the last committed checkpoint, oldest first. Thread-safe. */
+    List<ObjectName> listCommittedObjects();
 
     /** Thread-safe. */
     List<TableStatistics> getTableStatistics();

@@ -1,6 +1,7 @@
 package io.livemirror.storage;
 
-import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.DroppedSources;
+import io.livemirror.storage.object.ObjectReferences;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,14 @@ public interface StorageEngine extends AutoCloseable {
     @Nullable
     StoredCheckpoint findNewestCheckpoint(int sourceId) throws IOException;
 
-    /**
-     * Replaces a corrupt object with this node's cached copy, if that is valid. Returns whether the stored object is now
-     * valid. Blocks.
-     */
-    boolean repairObject(int sourceId, ObjectName name) throws IOException;
+    /** Blocks, and throws {@link java.nio.file.NoSuchFileException} if the manifest has been deleted. */
+    CheckpointContents describeCheckpoint(int sourceId, String checkpointName) throws IOException;
 
-    /** Deletes all objects of a dropped source. Blocks. */
-    void deleteSourceObjects(int sourceId) throws IOException;
+    ObjectInventory getInventory(int sourceId);
+
+    ObjectReferences getReferences();
+
+    DroppedSources getDroppedSources();
 
     MemoryUsage getMemoryUsage();
 

@@ -23,4 +23,7 @@ public interface StoreListener {
     void onCheckpointWritten(long uploadTerm, String checkpointName);
 
     void onCheckpointFailed(long uploadTerm, IOException cause);
+
+    /** Reports, on the uploader, what a committed checkpoint has replaced. Those may be deleted once nothing references them. */
+    default void onGarbageFound(GarbageObjects garbage) {}
 }

@@ -4,15 +4,14 @@ import static io.livemirror.storage.fixture.ReplicaPair.BUFFER_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.file.DataFile;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
-import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.fixture.TestReplica;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -126,7 +125,7 @@ class CheckpointTest extends ReplicaPairTest {
     }
 
     @Test
-    void tableWithACorruptFileUploadsNothingUntilItIsReloaded() throws IOException {
+    void tableWithACorruptFileUploadsNothingUntilItsRowsAreDiscarded() throws IOException {
         loadTable();
         String key = pair.objectStore.listKeys(".flush").getLast();
         pair.objectStore.put(key, MemorySegment.ofArray(new byte[100]));
@@ -140,11 +139,13 @@ class CheckpointTest extends ReplicaPairTest {
             assertThat(lost.findCorruption(TABLE_ID)).contains(key + " is corrupt", "restore that object");
             pair.assertSnapshot(intact);
         }
+        assertThat(pair.uploader.startCheckpoint()).isFalse();
+        pair.uploader.getStore().discardUnreadableRows();
         pair.commitCheckpoint();
-        assertRowsAreDropped(key);
+        assertRowsAreDiscarded(key);
         pair.uploader.restartStore();
         pair.uploader.claimUploads();
-        assertRowsAreDropped(key);
+        assertRowsAreDiscarded(key);
 
         reloadTable();
     }
@@ -169,21 +170,12 @@ class CheckpointTest extends ReplicaPairTest {
         reloadTable();
     }
 
-    @Test
-    void corruptLocalFileIsNoCorruptObject() {
-        MemorySegment content = MemorySegment.ofArray(new byte[100]);
-        assertThatThrownBy(() -> DataFile.open(content, "spill of sourceId=7"))
-                .matches(error -> !ObjectName.isObjectCorruption((LivemirrorException) error));
-        assertThatThrownBy(() -> DataFile.open(content, "sources/7/1-2.flush"))
-                .matches(error -> ObjectName.isObjectCorruption((LivemirrorException) error));
-    }
-
-    private void assertRowsAreDropped(String corruptKey) {
+    private void assertRowsAreDiscarded(String corruptKey) {
         assertThat(pair.uploader.getStore().findCorruption()).contains(corruptKey);
-        assertThat(pair.uploader.getStore().findRepairableObject()).isNull();
+        assertThat(pair.uploader.getStore().listDamagedObjects()).isEmpty();
         try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark())) {
             assertThat(pin.findCorruption(TABLE_ID))
-                    .contains(corruptKey, "dropped its rows", "reload the table")
+                    .contains(corruptKey, "have been discarded", "reload the table")
                     .doesNotContain("restore");
         }
     }
@@ -210,12 +202,47 @@ class CheckpointTest extends ReplicaPairTest {
         return key;
     }
 
-    @Test
-    void deletesAllObjectsOfADroppedSource() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyRowReturnsWithTheBackupOfAnUnreadableFile(boolean isMissing) throws IOException {
         loadTable();
-        pair.objectStore.put("sources/70/1-1.flush", MemorySegment.ofArray(new byte[1]));
-        pair.uploader.engine.deleteSourceObjects(7);
+        String key = pair.objectStore.listKeys(".flush").getLast();
+        byte[] backup = pair.objectStore.get(key);
+        pair.objectStore.delete(key);
+        if (!isMissing) {
+            pair.objectStore.put(key, MemorySegment.ofArray(new byte[100]));
+        }
+        List<String> keys = pair.objectStore.listKeys("");
+        pair.replicas.forEach(TestReplica::restartStore);
+        pair.uploader.claimUploads();
+        pair.insertKeys(IntStream.range(ROW_COUNT, 2 * ROW_COUNT));
+        pair.finishDelayedWork();
+        assertThat(pair.uploader.startCheckpoint()).isFalse();
+        assertThat(pair.objectStore.listKeys("")).isEqualTo(keys);
 
-        assertThat(pair.objectStore.listKeys("")).containsExactly("sources/70/1-1.flush");
+        pair.objectStore.put(key, MemorySegment.ofArray(backup));
+        pair.replicas.forEach(TestReplica::restartStore);
+        pair.finishDelayedWork();
+        pair.assertSnapshot(pair.getWatermark());
+    }
+
+    @Test
+    void rewriteNeverCopiesBytesThatWereDamagedAfterAQueryReadThem() throws IOException {
+        loadTable();
+        pair.assertSnapshot(pair.getWatermark());
+        Map<String, byte[]> backups = new HashMap<>();
+        for (String key : pair.objectStore.listKeys(".flush")) {
+            backups.put(key, pair.objectStore.get(key));
+            pair.objectStore.overwriteBytes(key, 128, 64);
+        }
+        pair.deleteKeys(IntStream.range(0, ROW_COUNT).filter(key -> key % 5 > 1));
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+
+        for (Map.Entry<String, byte[]> backup : backups.entrySet()) {
+            pair.objectStore.put(backup.getKey(), MemorySegment.ofArray(backup.getValue()));
+        }
+        pair.replicas.forEach(TestReplica::restartStore);
+        pair.assertSnapshot(pair.getWatermark());
     }
 }

@@ -110,6 +110,7 @@ class ModelBasedTest {
             advanceHorizon(replica.getStore());
         } else if (choice < 935) {
             replica.startCheckpoint();
+            replica.deleteGarbage();
         } else if (choice < 985) {
             usePins(replica.getStore());
         } else {

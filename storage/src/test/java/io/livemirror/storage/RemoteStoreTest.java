@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
+import io.livemirror.storage.object.ObjectName;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
@@ -18,28 +22,10 @@ class RemoteStoreTest extends ReplicaPairTest {
     private static final int ROW_COUNT = 3 * ReplicaPair.BUFFER_ROW_COUNT;
 
     @Test
-    void pinReadsReplacedFilesAfterTheirObjectsAreDeleted() {
-        long timestamp = loadTable();
-        List<String> pinnedKeys = pair.objectStore.listKeys(".flush");
-        pair.follower.restartStore();
-        pair.follower.replayAll();
-
-        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, timestamp)) {
-            deleteMostRows();
-            pair.advanceHorizons();
-            pair.finishWork(Duration.ofSeconds(1));
-            pair.commitCheckpoint();
-            advanceSeconds(40);
-            assertThat(pair.objectStore.listKeys(".flush")).doesNotContainAnyElementsOf(pinnedKeys);
-            pair.assertSnapshot(pin);
-        }
-    }
-
-    @Test
     void followerKeepsAnAdoptedFileThatNoCheckpointReferences() {
         String key = adoptUncommittedRewrite();
         advanceSeconds(40);
-        assertThat(pair.objectStore.listKeys("")).doesNotContain(key);
+        assertThat(pair.objectStore.listKeys("")).contains(key);
 
         pair.follower.claimUploads();
         advanceSeconds(1);
@@ -55,60 +41,69 @@ class RemoteStoreTest extends ReplicaPairTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void storeFailsIfAFileIsDeletedBeforeItIsCopied(boolean becomesUploader) {
-        String key = adoptUncommittedRewrite();
-        pair.uploader.finishWork(Duration.ofSeconds(40));
-        if (becomesUploader) {
-            pair.follower.claimUploads();
+    void pinKeepsReplacedObjectsEvenAfterItsStoreHasClosed(boolean isOnUploader) {
+        long timestamp = loadTable();
+        List<String> keys = pair.objectStore.listKeys(".flush");
+        try (SnapshotPin pin = pair.pinSnapshot(isOnUploader ? pair.uploader : pair.follower, timestamp)) {
+            replaceFiles();
+            pair.follower.restartStore();
+            advanceSeconds(600);
+            assertThat(pair.objectStore.listKeys("")).containsAll(keys);
+            pair.assertSnapshot(pin);
         }
+        advanceSeconds(2);
+        assertThat(pair.objectStore.listKeys("")).doesNotContainAnyElementsOf(keys);
+    }
 
-        assertThatThrownBy(() -> advanceSeconds(5))
-                .hasCauseInstanceOf(NoSuchFileException.class)
-                .hasMessageContaining(key);
+    @Test
+    void pinnedTimestampAndBackupHoldEachKeepACheckpoint() throws IOException {
+        pair.uploader.pinnedTimestamps = new long[] {loadTable()};
+        String name = pair.objectStore.listKeys(".checkpoint").getFirst().substring("sources/7/".length());
+        List<String> keys = pair.uploader.engine.describeCheckpoint(7, name).keys();
+        assertThat(keys)
+                .containsAll(pair.objectStore.listKeys(".flush"))
+                .containsAll(pair.objectStore.listKeys(".index"));
+        replaceFiles();
+        advanceSeconds(600);
+        assertThat(pair.objectStore.listKeys("")).containsAll(keys);
 
+        String hold = "format_version=1\n" + String.join("\n", keys);
+        pair.objectStore.put("holds/7/backup", MemorySegment.ofArray(hold.getBytes(StandardCharsets.UTF_8)));
+        pair.uploader.pinnedTimestamps = new long[0];
+        advanceSeconds(600);
+        assertThat(pair.objectStore.listKeys("")).containsAll(keys);
+
+        pair.objectStore.delete("holds/7/backup");
+        advanceSeconds(1);
+        assertThat(pair.objectStore.listKeys("")).doesNotContainAnyElementsOf(keys);
+    }
+
+    @Test
+    void releasedObjectCannotBeOpenedAlthoughItStillExists() throws IOException {
+        loadTable();
+        pair.follower.getStore().close();
+        List<ObjectName> names = pair.follower.engine.getInventory(7).listObjects();
+        assertThat(pair.follower.engine.getReferences().releaseObjects(7, 9, names))
+                .isEmpty();
+        assertThatThrownBy(pair.follower::restartStore).hasCauseInstanceOf(NoSuchFileException.class);
+    }
+
+    @Test
+    void storeIsRestoredIfAFileThatNoCheckpointReferencesIsMissing() throws IOException {
+        String key = adoptUncommittedRewrite();
+        pair.objectStore.delete(key);
+        pair.follower.claimUploads();
+        assertThatThrownBy(() -> advanceSeconds(5)).hasMessageContaining(key);
         pair.follower.restartStore();
         advanceSeconds(5);
         pair.assertSnapshot(pair.getWatermark());
     }
 
-    @Test
-    void laggingFollowerReplacesDeletedFilesWithoutARestore() {
-        loadTable();
-        List<String> keys = pair.objectStore.listKeys(".flush");
+    private void replaceFiles() {
         deleteMostRows();
-        pair.uploader.getStore().advanceHorizon(pair.getWatermark());
-        pair.uploader.finishWork(Duration.ofSeconds(1));
-        commitCheckpointWithoutFollower();
-        pair.uploader.finishWork(Duration.ofSeconds(40));
-        assertThat(pair.objectStore.listKeys("")).doesNotContainAnyElementsOf(keys);
-
-        // The follower cannot adopt the new file before its horizon advances.
-        advanceSeconds(5);
         pair.advanceHorizons();
-        advanceSeconds(5);
-
-        pair.assertSnapshot(pair.getWatermark());
-    }
-
-    @Test
-    void uploaderDeletesAPinnedFileOnlyAfterCopyingIt() {
-        long timestamp = loadTable();
-        List<String> keys = pair.objectStore.listKeys(".flush");
-        try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, timestamp)) {
-            pair.objectStore.setRetentionFailing(true);
-            deleteMostRows();
-            pair.advanceHorizons();
-            advanceSeconds(1);
-            pair.commitCheckpoint();
-            advanceSeconds(60);
-            assertThat(pair.objectStore.listKeys("")).containsAll(keys);
-
-            pair.objectStore.setRetentionFailing(false);
-            advanceSeconds(5);
-
-            assertThat(pair.objectStore.listKeys("")).doesNotContainAnyElementsOf(keys);
-            pair.assertSnapshot(pin);
-        }
+        advanceSeconds(1);
+        pair.commitCheckpoint();
     }
 
     /** Returns the key of a file that the follower has adopted, and that the next uploader's checkpoint makes garbage. */

@@ -173,6 +173,16 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         return Duration.ofNanos(call(() -> node.getLog().getStallNanos()));
     }
 
+    /** Lets a source write checkpoints again, without its rows of the tables that its leader cannot read. */
+    public void discardUnreadableRows(int sourceId) {
+        if (!call(() -> node.discardUnreadableRows(sourceId))) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "node %d does not lead the source, or can read all its tables; system.sources has its leader_node_id and its error"
+                            .formatted(node.getNodeId()));
+        }
+    }
+
     /** Runs {@code operation} on the log thread, and returns its result. */
     public <T> T callNode(Function<SourceNode, T> operation) {
         return call(() -> operation.apply(node));

@@ -8,7 +8,9 @@ import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.ingest.IngestEnvironment;
 import io.livemirror.cluster.source.ingest.SenderStream;
+import io.livemirror.cluster.source.object.ObjectService;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
+import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.cluster.source.watermark.WatermarkExchange;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
 import io.livemirror.core.error.LivemirrorException;
@@ -49,7 +51,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ReplayEnvironment replayEnvironment;
     private final WatermarkExchange exchange;
     private final IngestEnvironment ingestEnvironment;
-    private final ObjectRepairs repairs;
+    private final ObjectService objects;
     private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
     private final ConcurrentSkipListMap<Integer, SourceStore> stores = new ConcurrentSkipListMap<>();
 
@@ -91,7 +93,8 @@ public final class SourceNode implements IngestService, ServingStores {
                 options.checkpointInterval(),
                 new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2));
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());
-        repairs = new ObjectRepairs(transport, replayEnvironment);
+        objects = new ObjectService(transport, replayEnvironment, catalog, this::findSession);
+        objects.setPinnedTimestamps(new long[0]);
         ingestEnvironment = new IngestEnvironment(
                 catalogs, clock, logExecutor, environment.readExecutor(), replayEnvironment.largeBatchMemory());
         for (int sourceId : log.getRecoveredGroupIds()) {
@@ -100,7 +103,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 replicas.put(sourceId, new SourceReplica(this, log, definition, false));
             } else if (sourceId < catalog.nextId()) {
                 log.dropGroup(sourceId);
-                restoreExecutor.execute(() -> deleteObjects(sourceId));
+                objects.deleteDroppedSource(sourceId);
             } else {
                 log.close();
                 throw new LivemirrorException(
@@ -148,7 +151,7 @@ public final class SourceNode implements IngestService, ServingStores {
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
     public long runCycle() {
         long logDelayNanos = log.runCycle();
-        return Math.min(logDelayNanos, exchange.runCycle());
+        return Math.min(logDelayNanos, Math.min(exchange.runCycle(), objects.runCycle()));
     }
 
     public boolean isReady() {
@@ -255,8 +258,27 @@ public final class SourceNode implements IngestService, ServingStores {
         return catalog;
     }
 
-    ObjectRepairs getRepairs() {
-        return repairs;
+    public ObjectService getObjects() {
+        return objects;
+    }
+
+    /** Lets a source continue without the rows of its unreadable tables. Returns false unless this node leads it and has one. */
+    public boolean discardUnreadableRows(int sourceId) {
+        ReplaySession session = findSession(sourceId);
+        if (session == null || !session.isUploader() || !session.hasUnreadableTable()) {
+            return false;
+        }
+        LOGGER.warn(
+                "Discarding the unreadable tables of sourceId={} on an operator's command: {}",
+                sourceId,
+                session.findCorruption());
+        session.discardUnreadableRows();
+        return true;
+    }
+
+    private @Nullable ReplaySession findSession(int sourceId) {
+        SourceReplica replica = replicas.get(sourceId);
+        return replica == null ? null : replica.findSession();
     }
 
     WatermarkExchange getExchange() {
@@ -270,11 +292,12 @@ public final class SourceNode implements IngestService, ServingStores {
     private void applyCatalog(Catalog newer) {
         catalog = newer;
         exchange.setCatalog(newer);
+        objects.setCatalog(newer);
         for (int sourceId : List.copyOf(replicas.keySet())) {
             if (!newer.sources().containsKey(sourceId)) {
                 SourceReplica replica = Objects.requireNonNull(replicas.remove(sourceId));
                 replica.rejectStream(createDroppedError(sourceId));
-                replica.close(() -> deleteObjects(sourceId));
+                replica.close(() -> logExecutor.execute(() -> objects.deleteDroppedSource(sourceId)));
                 log.dropGroup(sourceId);
             }
         }
@@ -295,14 +318,6 @@ public final class SourceNode implements IngestService, ServingStores {
         SourceDefinition definition = catalog.sources().get(sourceId);
         if (definition != null) {
             replicas.put(sourceId, new SourceReplica(this, log, definition, false));
-        }
-    }
-
-    private void deleteObjects(int sourceId) {
-        try {
-            replayEnvironment.storage().deleteSourceObjects(sourceId);
-        } catch (IOException e) {
-            LOGGER.warn("Cannot delete the objects of dropped sourceId={}: {}", sourceId, e.toString());
         }
     }
 

@@ -45,6 +45,9 @@ final class SourceReplica {
     /** A recovering follower is up to date, and so ready and fit to lead, once its backlog is this small. */
     private static final long RECOVERED_BACKLOG_BYTES = 64 << 10;
 
+    /** A leader that cannot write a checkpoint stops its sender at this share of the log, and leaves the rest to other sources. */
+    private static final double MAX_LOG_SHARE_WITHOUT_CHECKPOINT = 0.1;
+
     private final SourceNode node;
     private final RaftGroup group;
     private final CommittedLog committed;
@@ -55,7 +58,7 @@ final class SourceReplica {
     private @Nullable ReplaySession session;
     private @Nullable SourceStore publishedStore;
     private @Nullable String replayError;
-    private boolean keepingUp;
+    private boolean isUpToDate;
     private long nextRepairMicros = Long.MIN_VALUE;
     private long nextRestoreMicros = Long.MIN_VALUE;
 
@@ -76,6 +79,11 @@ final class SourceReplica {
 
     RaftGroup getGroup() {
         return group;
+    }
+
+    @Nullable
+    ReplaySession findSession() {
+        return session;
     }
 
     void attachStream(SenderStream stream) {
@@ -117,7 +125,7 @@ final class SourceReplica {
     }
 
     private boolean isServing() {
-        return publishedStore != null && keepingUp;
+        return publishedStore != null && isUpToDate && !isDamaged();
     }
 
     /** Stops serving, and then runs {@code continuation} on a thread that may block. */
@@ -151,23 +159,25 @@ final class SourceReplica {
                 savedIndex = session.getAppliedIndex();
             }
         }
-        keepingUp = publishedStore != null
-                && (tail != null || backlogBytes < (keepingUp ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES));
+        isUpToDate = publishedStore != null
+                && (tail != null || backlogBytes < (isUpToDate ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES));
         if (session != null) {
-            session.setLive(keepingUp || tail != null);
+            session.setLive(isUpToDate || tail != null);
         }
-        long fedIndex = session == null ? group.getCommitIndex() : session.getFedIndex();
-        group.setApplicationState(computeApplicationState(backlogBytes), fedIndex);
+        long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
+        group.setApplicationState(computeApplicationState(backlogBytes), submittedIndex);
+        group.setApplicationBackpressure(
+                cannotWriteCheckpoint() && group.computeOwnShare() > MAX_LOG_SHARE_WITHOUT_CHECKPOINT);
         ingest.process(tail, savedIndex);
-        committed.truncate(Math.min(fedIndex, group.computeReplicatedIndex()));
+        committed.truncate(Math.min(submittedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
     }
 
     private ApplicationState computeApplicationState(long backlogBytes) {
-        if (keepingUp && session != null && session.findCorruption() != null) {
+        if (isUpToDate && isDamaged()) {
             return ApplicationState.DAMAGED;
         }
-        if (keepingUp) {
+        if (isUpToDate) {
             return backlogBytes > BACKPRESSURE_BACKLOG_BYTES ? ApplicationState.BACKLOGGED : ApplicationState.SERVING;
         }
         return session != null && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
@@ -194,24 +204,39 @@ final class SourceReplica {
         }
     }
 
-    /** Restores the checkpoint again once the corrupt object has been repaired, by a peer or by the operator. */
+    private boolean isDamaged() {
+        return session != null && !session.listDamagedObjects().isEmpty();
+    }
+
+    private boolean cannotWriteCheckpoint() {
+        return replayError != null || (session != null && session.hasUnreadableTable());
+    }
+
     private void repairCorruption() {
         ReplaySession damaged = session;
-        String corruption = damaged == null ? null : damaged.findCorruption();
-        if (damaged == null || corruption == null || node.getClock().getMicros() < nextRepairMicros) {
+        if (damaged == null || !isDamaged() || node.getClock().getMicros() < nextRepairMicros) {
             return;
         }
         nextRepairMicros = node.getClock().getMicros() + REPAIR_RETRY_MICROS;
-        ObjectName name = damaged.findRepairableObject();
-        if (name != null) {
-            LOGGER.error("Trying to repair an object of sourceId={}: {}", definition.id(), corruption);
-            node.getRepairs()
-                    .startRepair(definition.id(), name, definition.placement().servingNodeIds(), () -> {
-                        if (session != null && session.equals(damaged) && session.findCorruption() != null) {
-                            close(() -> {});
-                            group.markChanged();
-                        }
-                    });
+        List<ObjectName> names = damaged.listDamagedObjects();
+        LOGGER.error(
+                "Trying to repair objects={} of sourceId={}: {}",
+                names,
+                definition.id(),
+                Objects.requireNonNullElse(damaged.findCorruption(), "they are missing"));
+        names.forEach(name -> node.getObjects().startRepair(definition.id(), name, () -> finishRepair(damaged, name)));
+    }
+
+    /** An unreadable table has not stored its changes, so they are replayed again from the checkpoint. */
+    private void finishRepair(ReplaySession damaged, ObjectName name) {
+        SourceStore store = damaged.findStore();
+        if (store != null && damaged.equals(session)) {
+            store.recordRepair(name);
+            if (store.hasUnreadableTable()) {
+                nextRepairMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
+                close(() -> {});
+                group.markChanged();
+            }
         }
     }
 
@@ -220,7 +245,7 @@ final class SourceReplica {
             nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
             // A member that is catching up may not know yet that its checkpoint has been replaced.
             if (group.isCaughtUp() || !(session.getFailure() instanceof NoSuchFileException)) {
-                noteFailure(session.getFailure());
+                recordFailure(session.getFailure());
             }
             close(() -> {});
         } else if (session != null && (session.isTruncated() || !group.hasJoined() || !shouldKeepServing())) {
@@ -231,11 +256,15 @@ final class SourceReplica {
                 && group.hasJoined()
                 && !node.isClosed()
                 && node.getClock().getMicros() >= nextRestoreMicros) {
-            session = new ReplaySession(group, committed, node.getReplayEnvironment());
+            session = new ReplaySession(
+                    group,
+                    committed,
+                    node.getReplayEnvironment(),
+                    garbage -> node.getObjects().deleteGarbage(definition.id(), garbage));
         }
     }
 
-    private void noteFailure(Exception failure) {
+    private void recordFailure(Exception failure) {
         String message = failure instanceof LivemirrorException error && error.isCorruption()
                 ? ReplicaReport.CORRUPTION_PREFIX + error.getMessage()
                 : "replay on node %d failed and will restore a checkpoint: %s".formatted(node.getNodeId(), failure);

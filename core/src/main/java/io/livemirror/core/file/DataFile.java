@@ -3,8 +3,8 @@ package io.livemirror.core.file;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.Layouts;
-import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,14 +68,15 @@ public final class DataFile {
 
     /** Opens the file that fills {@code segment}. {@code name} identifies it in error messages. */
     public static DataFile open(MemorySegment segment, String name) {
-        return open(segment, RangeLoader.COMPLETE, name);
+        return open(segment, RangeLoader.COMPLETE, name, _ -> {});
     }
 
     /** Opens a file whose bytes {@code loader} fetches on demand. The footer and the sections must not be evicted. */
-    public static DataFile open(MemorySegment segment, RangeLoader loader, String name) {
+    public static DataFile open(
+            MemorySegment segment, RangeLoader loader, String name, Consumer<UnreadableFileException> damageListener) {
         // A mapped segment has its own class. One class for files and write buffers keeps the kernels monomorphic.
-        FileContent content =
-                new FileContent(segment.isMapped() ? segment.reinterpret(segment.byteSize()) : segment, loader, name);
+        FileContent content = new FileContent(
+                segment.isMapped() ? segment.reinterpret(segment.byteSize()) : segment, loader, name, damageListener);
         if (segment.byteSize() < FileFormat.TRAILER_SIZE) {
             throw content.createCorruptionError("its %d bytes cannot hold a trailer".formatted(segment.byteSize()));
         }
@@ -87,8 +89,9 @@ public final class DataFile {
             throw content.createCorruptionError("magic=%08x, expected %08x".formatted(magic, FileFormat.MAGIC));
         }
         if (version != FileFormat.VERSION) {
-            throw new LivemirrorException(
+            throw new UnreadableFileException(
                     SqlState.FEATURE_NOT_SUPPORTED,
+                    name,
                     "data file %s has format version %d, but this release reads version %d"
                             .formatted(name, version, FileFormat.VERSION));
         }
@@ -131,10 +134,15 @@ public final class DataFile {
         return index == columnIds.length ? -1 : index;
     }
 
-    /** Verifies every column, which reads otherwise do block by block. */
-    public void verifyColumns() {
+    /** Verifies every column and section, which reads otherwise do block by block. */
+    public void verifyChecksums() {
         for (int index = 0; index < columnIds.length; index++) {
             createColumn(index).verifyChecksums();
+        }
+        ByteBuffer entries = readFooterAt(columnIds.length);
+        for (int remainingCount = entries.getInt(); remainingCount > 0; remainingCount--) {
+            int sectionId = entries.getInt();
+            content.verifyExtent(Extent.readFrom(entries), "section " + sectionId);
         }
     }
 

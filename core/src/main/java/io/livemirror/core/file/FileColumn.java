@@ -150,7 +150,9 @@ public final class FileColumn implements EncodedColumn {
         return new Dictionary(new BytesVector(data, starts, lengths, null), size);
     }
 
-    void verifyChecksums() {
+    /** Verifies the whole column, also the blocks that earlier reads have verified. */
+    public void verifyChecksums() {
+        directory = null;
         for (int blockIndex = 0; blockIndex < EncodedColumn.countBlocks(rowCount); blockIndex++) {
             getBlock(blockIndex);
         }

@@ -3,13 +3,17 @@ package io.livemirror.core.file;
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.FileFormat.Extent;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** The bytes of a data file, their loading, and the verification of their checksums. */
-record FileContent(MemorySegment segment, RangeLoader loader, String name) {
+record FileContent(
+        MemorySegment segment, RangeLoader loader, String name, Consumer<UnreadableFileException> damageListener) {
     /** CRC32C cannot read memory of a shared arena, so the bytes pass through a buffer that fits the L1 cache. */
     private static final ThreadLocal<byte[]> CHECKSUM_BUFFERS = ThreadLocal.withInitial(() -> new byte[1 << 14]);
 
@@ -44,6 +48,9 @@ record FileContent(MemorySegment segment, RangeLoader loader, String name) {
     }
 
     private LivemirrorException createFetchError(IOException cause) {
+        if (cause instanceof NoSuchFileException) {
+            return reportDamage(UnreadableFileException.createMissing(name));
+        }
         return new LivemirrorException(
                 SqlState.IO_ERROR, "cannot fetch data file %s: %s".formatted(name, cause.getMessage()), cause);
     }
@@ -65,6 +72,12 @@ record FileContent(MemorySegment segment, RangeLoader loader, String name) {
     }
 
     LivemirrorException createCorruptionError(String reason) {
-        return new LivemirrorException(SqlState.DATA_CORRUPTED, "data file %s is corrupt: %s".formatted(name, reason));
+        return reportDamage(new UnreadableFileException(
+                SqlState.DATA_CORRUPTED, name, "data file %s is corrupt: %s".formatted(name, reason)));
+    }
+
+    private UnreadableFileException reportDamage(UnreadableFileException error) {
+        damageListener.accept(error);
+        return error;
     }
 }

@@ -32,6 +32,7 @@ public final class RaftGroup {
     private boolean joined;
     private boolean caughtUp;
     private long consumedIndex;
+    private boolean hasApplicationBackpressure;
     private ApplicationState applicationState = ApplicationState.ABSENT;
     private boolean changed;
     private boolean dropped;
@@ -153,9 +154,15 @@ public final class RaftGroup {
         return leadership != null && !leadership.isTransferring();
     }
 
+    /** Sets whether this member, while it leads, delays new data for a reason of its application. */
+    public void setApplicationBackpressure(boolean isApplied) {
+        hasApplicationBackpressure = isApplied;
+    }
+
     /** Returns whether the leader should delay new data. It may still append the entries that free space. */
     public boolean hasBackpressure() {
         return node.hasBackpressure()
+                || hasApplicationBackpressure
                 || applicationState == ApplicationState.BACKLOGGED
                 || (leadership != null && leadership.hasBackpressure());
     }

@@ -16,6 +16,6 @@ public enum Channel {
     PLACEMENT,
     /** The calls of recovery and backup. */
     ADMINISTRATION,
-    /** Requests to upload a cached copy of a corrupt object. */
+    /** Requests to release or to repair objects, and the replies. */
     REPAIR
 }

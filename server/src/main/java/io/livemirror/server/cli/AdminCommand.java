@@ -112,6 +112,17 @@ final class AdminCommand {
                         isFromCheckpoint));
     }
 
+    @Command(
+            name = "discard-unreadable-rows",
+            description =
+                    "Deletes, for good, a source's rows of the tables that a corrupt or missing object makes unreadable, so that the source continues and can reload them. --server must be the source's leader.")
+    void discardUnreadableRows(
+            @Mixin Target target,
+            @Parameters(paramLabel = "SOURCE", description = "The source's name.") String sourceName)
+            throws IOException, InterruptedException {
+        target.printAction("discard-unreadable-rows", Map.of("source", sourceName));
+    }
+
     /** The node that performs an action. */
     static final class Target {
         @Option(names = "--server", paramLabel = "HOST:PORT", description = "A node's HTTP port.")

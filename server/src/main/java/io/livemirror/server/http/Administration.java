@@ -4,18 +4,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.recovery.RecoveryRequest;
 import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * The actions of {@code livemirror admin}.
  *
+ * @param rowDiscarding discards the rows of the unreadable tables of the source with a given id
  */
-public record Administration(CatalogService catalogs, SourceRecovery recovery) {
+public record Administration(CatalogService catalogs, SourceRecovery recovery, IntConsumer rowDiscarding) {
     /** A message for the operator, and whether the action has taken its full effect. */
     record Outcome(String message, boolean finished) {}
 
@@ -29,6 +32,8 @@ public record Administration(CatalogService catalogs, SourceRecovery recovery) {
                         request.path("draining").asBoolean(true));
             case "serving-replicas" ->
                 setServingReplicaCount(request.path("count").asInt());
+            case "discard-unreadable-rows" ->
+                discardUnreadableRows(request.path("source").asText());
             case "recover" -> recoverSources(HttpResponse.JSON.treeToValue(request, RecoveryRequest.class));
             default ->
                 throw new LivemirrorException(
@@ -82,5 +87,17 @@ public record Administration(CatalogService catalogs, SourceRecovery recovery) {
         List<String> lines = recovery.recoverSources(request);
         String heading = request.dryRun() ? "Nothing was changed. Without --dry-run:\n" : "";
         return new Outcome(lines.isEmpty() ? "no source needs recovery" : heading + String.join("\n", lines), true);
+    }
+
+    private Outcome discardUnreadableRows(String name) {
+        SourceDefinition source = catalogs.getCatalog().findSource(name);
+        if (source == null) {
+            throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "source \"%s\" does not exist".formatted(name));
+        }
+        rowDiscarding.accept(source.id());
+        return new Outcome(
+                "source \"%s\" continues without the rows of its unreadable tables; reload those tables"
+                        .formatted(name),
+                true);
     }
 }

@@ -263,7 +263,7 @@ final class Node {
                         () -> acceptsSql && host.isReady(),
                         metrics::scrape,
                         sql,
-                        new Administration(catalogs, recovery))));
+                        new Administration(catalogs, recovery, host::discardUnreadableRows))));
     }
 
     private static void waitUntilReady(SourceHost host) {

@@ -1,31 +1,31 @@
 package io.livemirror.storage.checkpoint;
 
+import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.StoreListener;
-import io.livemirror.storage.maintenance.FileRetention;
-import io.livemirror.storage.maintenance.GarbageObjects;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.Task;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checkpoints of one store, on the replay thread. The uploader writes them and, some time after one is committed,
- * deletes what it has replaced. A follower reads each committed one, to adopt the objects that it has missed.
+ * The checkpoints of one store, on the replay thread. The uploader writes them, and reports what each committed one
+ * has replaced. A follower reads each committed one, to adopt the objects that it has missed.
  */
 public final class CheckpointCoordinator {
-    /** Lets a replica that is restoring the previous checkpoint, or adopting its files, map them first. */
-    private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
-    /** Lets each replica adopt the new files, or complete its copies of the old ones for its pins. */
-    private static final long REMOTE_DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** How long a refused checkpoint holds back new flushes, so that it can start once the running ones end. */
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -37,17 +37,20 @@ public final class CheckpointCoordinator {
     private final SourceTables tables;
     private final MaintenanceScheduler scheduler;
     private final StoreListener listener;
-    private final Deque<PendingDeletion> pendingDeletions = new ArrayDeque<>();
+
     /** Null until the first checkpoint of a term, which cannot extend another uploader's chain. */
     private @Nullable DeletionObjectChain chain;
 
     private @Nullable ObjectName unreadName;
+    private volatile @Nullable Committed committed;
+    private boolean needsNewBase;
     private boolean isWriting;
     private boolean isReading;
     private long nextReadNanos;
     private long waitingUntilNanos;
 
-    private record PendingDeletion(long dueNanos, GarbageObjects garbage) {}
+    /** The last committed checkpoint whose manifest has been read. */
+    private record Committed(ObjectName name, GarbageObjects garbage) {}
 
     public CheckpointCoordinator(
             MaintenanceContext context, SourceTables tables, MaintenanceScheduler scheduler, StoreListener listener) {
@@ -63,14 +66,16 @@ public final class CheckpointCoordinator {
 
     public void restoreCheckpoint(String checkpointName) throws IOException {
         ObjectName name = parseName(checkpointName);
-        Manifest manifest = Manifest.readManifest(source.objects(), name);
-        new CheckpointRestorer(source, tables, manifest).restoreState();
-        GarbageObjects garbage = manifest.describeGarbage(name);
-        role.setCommittedNames(garbage.referencedNames());
-        scheduler.getRetention().setGarbage(garbage);
+        try (var _ = source.objects().referenceAllObjects()) {
+            Manifest manifest = Manifest.readManifest(source.objects(), name);
+            new CheckpointRestorer(source, tables, name, manifest).restoreState();
+            GarbageObjects garbage = manifest.describeGarbage(name);
+            role.setCommittedNames(garbage.referencedNames());
+            committed = new Committed(name, garbage);
+        }
     }
 
-    private static ObjectName parseName(String checkpointName) {
+    static ObjectName parseName(String checkpointName) {
         ObjectName name = ObjectName.parseName(checkpointName);
         if (name == null) {
             throw new IllegalArgumentException(
@@ -88,6 +93,11 @@ public final class CheckpointCoordinator {
             chain = null;
             scheduler.setCheckpointTimestamp(Long.MAX_VALUE);
             scheduler.requestRound();
+            Committed last = committed;
+            if (termNumber != 0 && last != null) {
+                // The previous uploader may have stopped before it had deleted them.
+                listener.onGarbageFound(last.garbage);
+            }
         }
     }
 
@@ -105,7 +115,9 @@ public final class CheckpointCoordinator {
         if (isBlocked) {
             return false;
         }
-        CheckpointTask task = new CheckpointTask(context, tables, term, chain, listener.describeLogPosition());
+        CheckpointTask task =
+                new CheckpointTask(context, tables, term, needsNewBase ? null : chain, listener.describeLogPosition());
+        needsNewBase = false;
         isWriting = true;
         chain = null;
         scheduler.setCheckpointTimestamp(source.snapshots().getWatermark());
@@ -142,36 +154,70 @@ public final class CheckpointCoordinator {
         }
     }
 
-    /** Starts reading the last committed manifest, and deleting garbage, when they are due. */
+    /** Starts reading the last committed manifest, when that is due. */
     public void startJobs() {
-        if (unreadName == null && pendingDeletions.isEmpty()) {
-            return;
-        }
-        long nowNanos = source.clock().getMonotonicNanos();
-        if (unreadName != null && !isReading && nowNanos - nextReadNanos >= 0) {
+        ObjectName name = unreadName;
+        if (name != null && !isReading && source.clock().getMonotonicNanos() - nextReadNanos >= 0) {
             isReading = true;
-            nextReadNanos = nowNanos + RETRY_NANOS;
-            context.jobs().submitTask(new ManifestReadTask(unreadName), _ -> isReading = false);
+            nextReadNanos = source.clock().getMonotonicNanos() + RETRY_NANOS;
+            context.jobs().submitTask(new ManifestReadTask(name), failure -> finishRead(name, failure));
         }
-        if (!pendingDeletions.isEmpty() && nowNanos - pendingDeletions.getFirst().dueNanos >= 0) {
-            GarbageObjects garbage = pendingDeletions.removeFirst().garbage();
-            if (scheduler.getRetention().hasPinnedFile(garbage)) {
-                pendingDeletions.addFirst(new PendingDeletion(nowNanos + RETRY_NANOS, garbage));
-            } else {
-                context.jobs().submitTask(new GarbageDeletionTask(garbage), _ -> {});
+    }
+
+    private void finishRead(ObjectName name, @Nullable Exception failure) {
+        isReading = false;
+        if (failure instanceof UnreadableFileException error) {
+            source.objects().recordDamage(error);
+        } else if (failure instanceof NoSuchFileException) {
+            source.objects()
+                    .recordDamage(UnreadableFileException.createMissing(
+                            source.objects().formatKey(name)));
+        }
+    }
+
+    /** Returns whether the manifest of the last committed checkpoint has yet to be read. */
+    public boolean hasUnreadManifest() {
+        return unreadName != null;
+    }
+
+    /** Returns whether a restore of the last committed checkpoint is known to read {@code name}. */
+    public boolean isCommitted(ObjectName name) {
+        Committed last = committed;
+        return name.equals(unreadName)
+                || (last != null
+                        && (name.equals(last.name)
+                                || last.garbage.referencedNames().contains(name)));
+    }
+
+    /** Returns the objects of the last committed checkpoint that has been read, oldest first. Thread-safe. */
+    public List<ObjectName> listCommittedObjects() {
+        Committed last = committed;
+        return last == null
+                ? List.of()
+                : Stream.concat(Stream.of(last.name), last.garbage.referencedNames().stream())
+                        .sorted()
+                        .toList();
+    }
+
+    /** Makes the uploader write a checkpoint that needs neither the manifest nor the deletion objects of the last one. */
+    public void replaceMetadata(ObjectName damagedName) {
+        if (role.getTermNumber() != 0 && isCommitted(damagedName)) {
+            needsNewBase = true;
+            role.requestCheckpoint();
+            if (damagedName.equals(unreadName) && damagedName.uploadTerm() != role.getTermNumber()) {
+                // Which objects the previous uploader keeps is unknown, so all rows are uploaded again.
+                role.setCommittedNames(Set.of());
             }
         }
     }
 
     private void applyManifest(ObjectName name, Manifest manifest, GarbageObjects garbage) {
-        scheduler.getRetention().setGarbage(garbage);
-        manifest.tables().forEach(this::recordDroppedRows);
-        if (name.uploadTerm() == role.getTermNumber()) {
-            pendingDeletions.add(new PendingDeletion(
-                    source.clock().getMonotonicNanos()
-                            + (source.objects().isRemote() ? REMOTE_DELETION_DELAY_NANOS : DELETION_DELAY_NANOS),
-                    garbage));
-        } else if (role.getTermNumber() == 0) {
+        committed = new Committed(name, garbage);
+        source.objects().getDamageByName().remove(name);
+        manifest.tables().forEach(this::recordDiscardedRows);
+        if (role.getTermNumber() != 0) {
+            listener.onGarbageFound(garbage);
+        } else {
             for (Manifest.Table table : manifest.tables()) {
                 table.files()
                         .forEach(file -> scheduler.addAdoption(table.schema().id(), file));
@@ -184,11 +230,13 @@ public final class CheckpointCoordinator {
         }
     }
 
-    private void recordDroppedRows(Manifest.Table table) {
-        if (table.epochs().getLast().isLost()) {
+    private void recordDiscardedRows(Manifest.Table table) {
+        if (table.epochs().getLast().isUnreadable()) {
             source.snapshots()
                     .getCorruptions()
-                    .replace(table.schema().id(), table.describeDroppedRows(source.objects()));
+                    .replace(
+                            table.schema().id(),
+                            TableCorruption.createDiscarded(source.objects(), table.corruptObject()));
         }
     }
 
@@ -213,22 +261,5 @@ public final class CheckpointCoordinator {
                 applyManifest(name, manifest, garbage);
             }
         }
-    }
-
-    /** A local mapping outlives the deletion. With a remote store, {@link FileRetention} protects the readers. */
-    private final class GarbageDeletionTask implements Task {
-        private final GarbageObjects garbage;
-
-        GarbageDeletionTask(GarbageObjects garbage) {
-            this.garbage = garbage;
-        }
-
-        @Override
-        public void prepare() throws IOException {
-            source.objects().deleteObjects(garbage::containsName);
-        }
-
-        @Override
-        public void install() {}
     }
 }

@@ -1,6 +1,6 @@
 package io.livemirror.storage.checkpoint;
 
-import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.objectstore.PartialMapping.Download;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.RecentKeyTable;
@@ -11,14 +11,17 @@ import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowSelection;
+import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,9 +31,11 @@ import org.slf4j.LoggerFactory;
 final class CheckpointRestorer {
     private final SourceContext context;
     private final SourceTables tables;
+    private final ObjectName manifestName;
     private final Manifest manifest;
 
-    CheckpointRestorer(SourceContext context, SourceTables tables, Manifest manifest) {
+    CheckpointRestorer(SourceContext context, SourceTables tables, ObjectName manifestName, Manifest manifest) {
+        this.manifestName = manifestName;
         this.context = context;
         this.tables = tables;
         this.manifest = manifest;
@@ -41,7 +46,7 @@ final class CheckpointRestorer {
         context.snapshots().advanceHorizon(manifest.horizon());
         tables.restoreCounters(manifest.anomalyCount(), manifest.lastCommitTimestamp());
         manifest.droppedTableIds().forEach(tables::dropTable);
-        // Everything is mapped before any slow step, because the uploader deletes the objects of replaced checkpoints.
+
         for (Manifest.Table table : manifest.tables()) {
             TableStore defined = tables.defineTable(table.schema());
             restoreUnlessCorrupt(defined, () -> openObjects(defined, table));
@@ -59,16 +64,16 @@ final class CheckpointRestorer {
     private static void restoreUnlessCorrupt(TableStore table, Step step) throws IOException {
         try {
             step.runStep();
-        } catch (LivemirrorException e) {
-            table.loseRowsOrThrow(e);
+        } catch (UnreadableFileException e) {
+            table.markUnreadableOrThrow(e);
         }
     }
 
     private void openObjects(TableStore table, Manifest.Table stored) throws IOException {
         table.getTimeline().setNextRowId(stored.nextRowId());
         table.setEpochs(stored.epochs());
-        if (table.getCurrentEpoch().isLost()) {
-            table.loseRows(stored.describeDroppedRows(context.objects()));
+        if (table.getCurrentEpoch().isUnreadable()) {
+            table.markUnreadable(TableCorruption.createDiscarded(context.objects(), stored.corruptObject()));
             return;
         }
         List<RowGroup> groups = new ArrayList<>();
@@ -84,19 +89,27 @@ final class CheckpointRestorer {
     /** A corrupt run is left out, and then rebuilt from the keys in the data files. */
     private Optional<IndexRun> openRun(RangeObject object) throws IOException {
         try {
-            return Optional.of(IndexRun.openObject(context.objects(), object));
-        } catch (LivemirrorException e) {
-            if (!e.isCorruption()) {
-                throw e;
-            }
+            return Optional.of(openRequired(object, _ -> IndexRun.openObject(context.objects(), object)));
+        } catch (UnreadableFileException e) {
             LoggerFactory.getLogger(CheckpointRestorer.class).warn("Rebuilding an index run: {}", e.getMessage());
             return Optional.empty();
         }
     }
 
     private RowGroup openRowGroup(RangeObject object) throws IOException {
-        FileData file = FileData.openObject(context.objects(), object.name(), Download.BACKGROUND);
+        FileData file =
+                openRequired(object, _ -> FileData.openObject(context.objects(), object.name(), Download.BACKGROUND));
         return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), manifest.horizon(), object);
+    }
+
+    /** A manifest is deleted before the objects that it references, so while it exists, a missing object is damage. */
+    private <T> T openRequired(RangeObject object, SourceObjects.Opener<T> opener) throws IOException {
+        try {
+            return opener.openObject(object);
+        } catch (NoSuchFileException e) {
+            context.objects().readObject(manifestName);
+            throw UnreadableFileException.createMissing(context.objects().formatKey(object.name()));
+        }
     }
 
     private void applyDeletions() throws IOException {

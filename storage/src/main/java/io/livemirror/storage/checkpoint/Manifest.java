@@ -2,12 +2,11 @@ package io.livemirror.storage.checkpoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.storage.maintenance.GarbageObjects;
+import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
-import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.snapshot.TableEpoch;
 import java.io.IOException;
 import java.util.HashSet;
@@ -33,7 +32,7 @@ record Manifest(
     /**
      * The files hold every row below {@code nextRowId} that is not deleted at the horizon.
      *
-     * @param corruptObject is the cause, if the table has lost its rows. Release 0.1.0 refuses a manifest with this field.
+     * @param corruptObject is the cause, if an operator has discarded the rows of the table.
      */
     record Table(
             TableSchema schema,
@@ -43,13 +42,7 @@ record Manifest(
             List<RangeObject> runs,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            ObjectName corruptObject) {
-        TableCorruption describeDroppedRows(SourceObjects objects) {
-            String key = corruptObject == null ? "an object of the table" : objects.formatKey(corruptObject);
-            return new TableCorruption(
-                    key + " was corrupt, and a checkpoint has since dropped its rows", corruptObject, false);
-        }
-    }
+            ObjectName corruptObject) {}
 
     static Manifest readManifest(SourceObjects objects, ObjectName name) throws IOException {
         return Envelope.decodeJson(objects.readObject(name), Manifest.class, objects.formatKey(name));

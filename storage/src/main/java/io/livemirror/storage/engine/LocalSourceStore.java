@@ -1,5 +1,6 @@
 package io.livemirror.storage.engine;
 
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.BatchReplay;
@@ -26,10 +27,7 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +40,8 @@ final class LocalSourceStore implements SourceStore {
     private final SourceContext context;
     private final StoreListener listener;
     private final SourceTables tables;
-    private final UploaderRole role = new UploaderRole();
+    private final UploaderRole role;
+    private final DamageMonitor damage;
     private final JobRunner jobs;
     private final MaintenanceScheduler scheduler;
     private final CheckpointCoordinator checkpoints;
@@ -60,12 +59,14 @@ final class LocalSourceStore implements SourceStore {
         this.context = context;
         this.listener = listener;
         tables = new SourceTables(context);
+        role = new UploaderRole(context.snapshots());
         this.diskActivity = diskActivity;
         prefetcher = new BatchPrefetcher(context, tables, recentPages);
         jobs = new JobRunner(context, background, listener::onWorkAvailable, role);
         MaintenanceContext maintenance = new MaintenanceContext(context, jobs, role, rewritePermits);
         scheduler = new MaintenanceScheduler(maintenance, tables);
         checkpoints = new CheckpointCoordinator(maintenance, tables, scheduler, listener);
+        damage = new DamageMonitor(context, tables, checkpoints);
     }
 
     void restoreCheckpoint(String checkpointName) throws IOException {
@@ -158,6 +159,7 @@ final class LocalSourceStore implements SourceStore {
         if (jobs.finishNextJob()) {
             return true;
         }
+        damage.checkDamage();
         role.announceUploads(listener);
         checkpoints.startJobs();
         return scheduler.doStep(checkpoints.isCheckpointWaiting());
@@ -209,22 +211,45 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public @Nullable String findCorruption() {
-        return selectCorruption().map(TableCorruption::description).orElse(null);
+        return damage.findError();
     }
 
     @Override
-    public @Nullable ObjectName findRepairableObject() {
-        return selectCorruption()
-                .filter(TableCorruption::isRepairable)
-                .map(TableCorruption::object)
-                .orElse(null);
+    public List<ObjectName> listDamagedObjects() {
+        return damage.listDamagedObjects();
     }
 
-    private Optional<TableCorruption> selectCorruption() {
-        Map<Integer, TableCorruption> corruptions = context.snapshots().getCorruptions();
-        return corruptions.isEmpty()
-                ? Optional.empty()
-                : corruptions.values().stream().max(Comparator.comparing(TableCorruption::isRepairable));
+    @Override
+    public boolean hasUnreadableTable() {
+        return context.snapshots().hasRepairableTable();
+    }
+
+    @Override
+    public void recordDamage(UnreadableFileException error) {
+        context.objects().recordDamage(error);
+    }
+
+    @Override
+    public void recordRepair(ObjectName name) {
+        context.objects().getDamageByName().remove(name);
+    }
+
+    @Override
+    public void replaceCheckpointMetadata(ObjectName damagedName) {
+        checkpoints.replaceMetadata(damagedName);
+    }
+
+    @Override
+    public void discardUnreadableRows() {
+        context.snapshots()
+                .getCorruptions()
+                .replaceAll((_, corruption) -> TableCorruption.createDiscarded(context.objects(), corruption.object()));
+        role.requestCheckpoint();
+    }
+
+    @Override
+    public List<ObjectName> listCommittedObjects() {
+        return checkpoints.listCommittedObjects();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.livemirror.storage.engine;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.CheckpointContents;
 import io.livemirror.storage.MemoryUsage;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
@@ -10,11 +11,13 @@ import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.checkpoint.ObjectRecovery;
+import io.livemirror.storage.checkpoint.StoredObjectInventory;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.RecentPages;
+import io.livemirror.storage.object.DroppedSources;
 import io.livemirror.storage.object.Envelope;
-import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.ObjectReferences;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.SpillDirectory;
 import io.livemirror.storage.prefetch.DiskActivity;
@@ -38,6 +41,7 @@ public final class LocalStorageEngine implements StorageEngine {
     private final Executor background;
     private final MemoryBudget budget;
     private final SpillDirectory spillDirectory;
+    private final ObjectReferences references = new ObjectReferences();
     private final RecentPages recentPages = new RecentPages();
     private final Semaphore rewritePermits = new Semaphore(MAX_CONCURRENT_REWRITE_COUNT);
 
@@ -60,7 +64,7 @@ public final class LocalStorageEngine implements StorageEngine {
     @Override
     public SourceStore openStore(int sourceId, @Nullable String checkpointName, StoreListener listener)
             throws IOException {
-        SourceObjects objects = new SourceObjects(objectStore, spillDirectory, sourceId);
+        SourceObjects objects = createObjects(sourceId);
         SourceContext context =
                 new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
         LocalSourceStore store = new LocalSourceStore(
@@ -78,17 +82,27 @@ public final class LocalStorageEngine implements StorageEngine {
 
     @Override
     public @Nullable StoredCheckpoint findNewestCheckpoint(int sourceId) throws IOException {
-        return new ObjectRecovery(new SourceObjects(objectStore, spillDirectory, sourceId)).findNewestCheckpoint();
+        return new ObjectRecovery(createObjects(sourceId)).findNewestCheckpoint();
     }
 
     @Override
-    public boolean repairObject(int sourceId, ObjectName name) throws IOException {
-        return new ObjectRecovery(new SourceObjects(objectStore, spillDirectory, sourceId)).repairObject(name);
+    public CheckpointContents describeCheckpoint(int sourceId, String checkpointName) throws IOException {
+        return getInventory(sourceId).describeCheckpoint(checkpointName);
     }
 
     @Override
-    public void deleteSourceObjects(int sourceId) throws IOException {
-        new SourceObjects(objectStore, spillDirectory, sourceId).deleteObjects(_ -> true);
+    public StoredObjectInventory getInventory(int sourceId) {
+        return new StoredObjectInventory(createObjects(sourceId));
+    }
+
+    @Override
+    public ObjectReferences getReferences() {
+        return references;
+    }
+
+    @Override
+    public DroppedSources getDroppedSources() {
+        return new DroppedSources(objectStore);
     }
 
     @Override
@@ -100,5 +114,9 @@ public final class LocalStorageEngine implements StorageEngine {
     public void close() {
         spillDirectory.close();
         budget.close();
+    }
+
+    private SourceObjects createObjects(int sourceId) {
+        return new SourceObjects(objectStore, spillDirectory, references, sourceId);
     }
 }

@@ -25,6 +25,7 @@ public final class IndexRun implements AutoCloseable {
 
     private final Mapping mapping;
     private final @Nullable RangeObject object;
+    private final String description;
     private final long firstRowId;
     private final long endRowId;
     private final long entryCount;
@@ -40,6 +41,7 @@ public final class IndexRun implements AutoCloseable {
     public IndexRun(Mapping mapping, @Nullable RangeObject object, String description) {
         this.mapping = mapping;
         this.object = object;
+        this.description = description;
         NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.RANDOM_ACCESS);
         // This maps every page, so the replay thread takes no page fault for a run that stays cached.
         MemorySegment payload = Envelope.readPayload(mapping.getSegment(), description);
@@ -74,6 +76,10 @@ public final class IndexRun implements AutoCloseable {
     private static long[] readRecords(MemorySegment payload, int recordCount) {
         return payload.asSlice(payload.byteSize() - (long) recordCount * LONGS_PER_RECORD * Long.BYTES)
                 .toArray(Layouts.LONG);
+    }
+
+    void verifyChecksum() {
+        Envelope.readPayload(mapping.getSegment(), description);
     }
 
     RunPartition[] getPartitions() {

@@ -41,6 +41,7 @@ public final class IndexRunWriter {
         int cursorCount = 0;
         long minRowId = firstRowId;
         for (IndexRun run : runs) {
+            run.verifyChecksum();
             RunCursor cursor = new RunCursor(run.getPartitions(), minRowId, filter);
             if (cursor.advanceEntry()) {
                 cursors[cursorCount++] = cursor;

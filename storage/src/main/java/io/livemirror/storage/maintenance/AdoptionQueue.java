@@ -44,11 +44,6 @@ final class AdoptionQueue {
         return files.isEmpty() && runs.isEmpty();
     }
 
-    boolean hasFileOverlapping(RowGroup group) {
-        return files.stream()
-                .anyMatch(file -> file.firstRowId() < group.getEndRowId() && group.getFirstRowId() < file.endRowId());
-    }
-
     void clear() {
         files.clear();
         runs.clear();

@@ -61,7 +61,10 @@ public final class FilePlanner {
         int start = flushedIndex;
         long remainingRowCount = configuration.maxBufferRowCount() / SMALL_FILE_DIVISOR;
         long remainingBytes = MAX_FILE_BYTES / SMALL_FILE_DIVISOR / SMALL_FILE_DIVISOR;
-        while (start > minIndex && isAvailable(start - 1) && !startsEpoch(start)) {
+        while (start > minIndex
+                && isAvailable(start - 1)
+                && !table.isDamaged(groups.get(start - 1))
+                && !startsEpoch(start)) {
             remainingRowCount -= keptRowCounts[start - 1];
             remainingBytes -= estimateKeptBytes(start - 1);
             if (remainingRowCount < 0 || remainingBytes < 0) {
@@ -85,7 +88,9 @@ public final class FilePlanner {
             long deadCount = 0;
             int largestKeptCount = 0;
             for (int end = start; end < Math.min(groups.size(), start + MAX_MERGED_FILE_COUNT); end++) {
-                if (!isCandidate.test(groups.get(end)) || !(end == start ? isAvailable(end) : canExtend(start, end))) {
+                if (!isCandidate.test(groups.get(end))
+                        || table.isDamaged(groups.get(end))
+                        || !(end == start ? isAvailable(end) : canExtend(start, end))) {
                     break;
                 }
                 keptCount += keptRowCounts[end];

@@ -48,7 +48,7 @@ public final class MaintenanceScheduler {
     private final SequencedSet<TableEntry> dueEntries = new LinkedHashSet<>();
     private final JobSlot historySpillSlot;
     private final JobSlot bufferSpillSlot;
-    private final FileRetention retention;
+
     private long checkpointTimestamp = Long.MAX_VALUE;
     private long lastRoundNanos;
     private long roundCount;
@@ -82,8 +82,7 @@ public final class MaintenanceScheduler {
         source = context.source();
         historySpillSlot = new JobSlot(context, this::requestRound);
         bufferSpillSlot = new JobSlot(context, this::startBufferSpill);
-        retention = new FileRetention(
-                context, tables, (table, group) -> getEntry(table).maintenance.awaitsAdoption(group));
+
         lastRoundNanos = source.clock().getMonotonicNanos();
     }
 
@@ -101,10 +100,6 @@ public final class MaintenanceScheduler {
                 entry.requestVisit();
             }
         }
-    }
-
-    public FileRetention getRetention() {
-        return retention;
     }
 
     public boolean blocksCheckpoint() {
@@ -159,7 +154,7 @@ public final class MaintenanceScheduler {
                     new HistoryCollector(source, source.snapshots().capturePins()).collectRetiredGroups(retiredGroups);
             startBufferSpill();
         }
-        retention.startJob();
+
         accountHistory(historyBytes);
         startHistorySpill(nowNanos);
     }
@@ -193,7 +188,7 @@ public final class MaintenanceScheduler {
         HistoryCollector collector = new HistoryCollector(source, pins);
         entry.historyBytes = collector.collectTable(entry.table);
         if (collector.hasRemovedFile()) {
-            context.role().recordRemoval();
+            context.role().requestCheckpoint();
         }
         if (entry.maintenance.startJobs(nowNanos, isCheckpointWaiting) || collector.isExhausted()) {
             dueEntries.add(entry);

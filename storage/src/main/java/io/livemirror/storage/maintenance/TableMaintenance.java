@@ -67,10 +67,6 @@ final class TableMaintenance {
         return !adoptions.isEmpty();
     }
 
-    boolean awaitsAdoption(RowGroup group) {
-        return adoptions.hasFileOverlapping(group);
-    }
-
     /** Returns whether a job waits for time to pass, for the horizon or for a permit. */
     boolean hasPostponedJobs() {
         return hasWaitingBuffers || lacksRewritePermit || hasAdoptions();

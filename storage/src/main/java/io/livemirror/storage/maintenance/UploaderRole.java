@@ -5,6 +5,7 @@ import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.snapshot.SnapshotRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,9 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UploaderRole {
     private final List<Announcement.Upload> unannouncedUploads = new ArrayList<>();
-    private boolean hasUnannouncedRemoval;
+    private boolean isCheckpointRequested;
     private @Nullable UploadTerm term;
     private @Nullable Set<ObjectName> committedNames = Set.of();
+
+    private final SnapshotRegistry snapshots;
+
+    public UploaderRole(SnapshotRegistry snapshots) {
+        this.snapshots = snapshots;
+    }
 
     /** Returns the current term, or 0 on a follower. */
     public long getTermNumber() {
@@ -28,12 +35,15 @@ public final class UploaderRole {
     public void setTermNumber(long termNumber) {
         term = termNumber == 0 ? null : new UploadTerm(termNumber);
         unannouncedUploads.clear();
-        hasUnannouncedRemoval = false;
+        isCheckpointRequested = false;
     }
 
-    /** Returns the term to upload in, or null on a follower and while the last checkpoint's objects are unknown. */
+    /**
+     * Returns the term to upload in. That is null on a follower, while the last checkpoint's objects are unknown, and while
+     * a table is unreadable: a checkpoint would then contain less than the previous one and the log.
+     */
     public @Nullable UploadTerm findActiveTerm() {
-        return committedNames == null ? null : term;
+        return committedNames == null || snapshots.hasRepairableTable() ? null : term;
     }
 
     /** Sets the objects of the last committed checkpoint, or null while its manifest is being read. */
@@ -58,14 +68,14 @@ public final class UploaderRole {
         }
     }
 
-    /** An announcement, even an empty one, makes the log ask for the checkpoint that lets a removed file be deleted. */
-    void recordRemoval() {
-        hasUnannouncedRemoval = term != null;
+    /** An announcement, even an empty one, makes the log ask for a checkpoint. */
+    public void requestCheckpoint() {
+        isCheckpointRequested = term != null;
     }
 
     public void announceUploads(StoreListener listener) {
-        if (hasUnannouncedRemoval || !unannouncedUploads.isEmpty()) {
-            hasUnannouncedRemoval = false;
+        if (isCheckpointRequested || !unannouncedUploads.isEmpty()) {
+            isCheckpointRequested = false;
             byte[] announcement = Envelope.encodeJson(new Announcement(unannouncedUploads));
             unannouncedUploads.clear();
             listener.onFilesUploaded(getTermNumber(), announcement);

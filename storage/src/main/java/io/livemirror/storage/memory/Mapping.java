@@ -22,6 +22,7 @@ public final class Mapping implements AutoCloseable {
     private final PartialMapping content;
     private final CompletableFuture<Boolean> closeSignal;
     private final CompletableFuture<Void> unmapped;
+    private Runnable closeAction = () -> {};
 
     /** Maps a file into an arena. */
     public interface Mapper {
@@ -79,9 +80,14 @@ public final class Mapping implements AutoCloseable {
     /** Unmaps the file in the background. Reading the segment afterwards is undefined. */
     @Override
     public void close() {
+        closeAction.run();
         CLOSER.scheduleClose(() -> {
             closeSignal.complete(true);
             unmapped.join();
         });
+    }
+
+    public void setCloseAction(Runnable action) {
+        closeAction = action;
     }
 }

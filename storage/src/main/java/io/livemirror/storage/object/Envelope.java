@@ -5,8 +5,8 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.livemirror.core.encoding.Layouts;
-import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.memory.NativeMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,14 +54,16 @@ public final class Envelope {
     public static MemorySegment readPayload(MemorySegment content, String description) {
         long payloadSize = content.byteSize() - TRAILER_BYTES;
         if (payloadSize < 0 || content.get(Layouts.INT, payloadSize + 2 * Integer.BYTES) != MAGIC) {
-            throw new LivemirrorException(
+            throw new UnreadableFileException(
                     SqlState.DATA_CORRUPTED,
+                    description,
                     "%s is corrupt: its %d bytes do not end with a trailer".formatted(description, content.byteSize()));
         }
         int version = content.get(Layouts.INT, payloadSize + Integer.BYTES);
         if (version != VERSION) {
-            throw new LivemirrorException(
+            throw new UnreadableFileException(
                     SqlState.FEATURE_NOT_SUPPORTED,
+                    description,
                     "%s has format version %d, but this release reads version %d"
                             .formatted(description, version, VERSION));
         }
@@ -71,8 +73,9 @@ public final class Envelope {
         updateChecksum(checksum, payload, payload.isNative() ? NativeMemory::loadSegment : _ -> {});
         int expected = content.get(Layouts.INT, payloadSize);
         if ((int) checksum.getValue() != expected) {
-            throw new LivemirrorException(
+            throw new UnreadableFileException(
                     SqlState.DATA_CORRUPTED,
+                    description,
                     "%s is corrupt: checksum=%08x, expected %08x"
                             .formatted(description, checksum.getValue(), expected));
         }
@@ -100,7 +103,8 @@ public final class Envelope {
         try {
             return MAPPER.readValue(content, 0, payloadSize, type);
         } catch (IOException e) {
-            throw new LivemirrorException(SqlState.DATA_CORRUPTED, description + " is not valid: " + e.getMessage(), e);
+            throw new UnreadableFileException(
+                    SqlState.DATA_CORRUPTED, description, description + " is not valid: " + e.getMessage());
         }
     }
 }

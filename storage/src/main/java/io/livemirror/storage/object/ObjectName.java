@@ -2,7 +2,6 @@ package io.livemirror.storage.object;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.livemirror.core.error.LivemirrorException;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -42,17 +41,6 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
                 Kind.valueOf(matcher.group(3).toUpperCase(Locale.ROOT)));
     }
 
-    /** Returns the first name that {@code errorMessage} mentions, or null. */
-    public static @Nullable ObjectName findName(String errorMessage) {
-        Matcher matcher = PATTERN.matcher(errorMessage);
-        return matcher.find() ? parseName(matcher.group()) : null;
-    }
-
-    /** Returns whether {@code error} reports a corrupt object, as opposed to a corrupt local file or another failure. */
-    public static boolean isObjectCorruption(LivemirrorException error) {
-        return error.isCorruption() && findName(String.valueOf(error.getMessage())) != null;
-    }
-
     @Override
     public int compareTo(ObjectName other) {
         return ORDER.compare(this, other);
@@ -62,5 +50,21 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
     @Override
     public String toString() {
         return uploadTerm + "-" + number + "." + kind.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns whether the object only describes a checkpoint, so that a running replica can write a new one instead. */
+    public boolean isCheckpointMetadata() {
+        return kind == Kind.CHECKPOINT || kind == Kind.DELETIONS || kind == Kind.POSITION;
+    }
+
+    /** Returns the start of the keys of a source's objects. */
+    public static String formatPrefix(int sourceId) {
+        return "sources/" + sourceId + "/";
+    }
+
+    /** Returns the name of the object with {@code key}, or null if that is not an object of the source. */
+    public static @Nullable ObjectName parseKey(int sourceId, String key) {
+        String prefix = formatPrefix(sourceId);
+        return key.startsWith(prefix) ? parseName(key.substring(prefix.length())) : null;
     }
 }

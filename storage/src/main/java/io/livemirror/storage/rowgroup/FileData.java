@@ -2,6 +2,7 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
@@ -15,8 +16,8 @@ import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +30,17 @@ public final class FileData extends RowData {
     private final DataFile file;
     private final RowIdMap rowIds;
     private final int schemaVersion;
-    private volatile @Nullable ObjectName neededObject;
-    private volatile @Nullable ObjectName missingObject;
 
     /** Opens the file in {@code mapping}, which it then owns. */
     public FileData(Mapping mapping, String name) {
+        this(mapping, name, _ -> {});
+    }
+
+    private FileData(Mapping mapping, String name, Consumer<UnreadableFileException> damageListener) {
         this.mapping = mapping;
         // A page fault normally reads megabytes around it, which suits only the columns.
         NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.RANDOM_ACCESS);
-        file = DataFile.open(mapping.getSegment(), mapping.getContent(), name);
+        file = DataFile.open(mapping.getSegment(), mapping.getContent(), name, damageListener);
         long columnBytes = file.getSectionOffset(ROW_IDS_SECTION);
         // Without this, verifying the row ids would wait for the disk once per page.
         NativeMemory.loadSegment(mapping.getSegment().asSlice(columnBytes));
@@ -52,34 +55,10 @@ public final class FileData extends RowData {
     /** Opens an object. The cache of a remote store may evict its columns whenever they have no reader. */
     public static FileData openObject(SourceObjects objects, ObjectName name, Download download) throws IOException {
         return objects.openOnDemand(name, download, mapping -> {
-            FileData data = new FileData(mapping, objects.formatKey(name));
-            data.neededObject = objects.isRemote() ? name : null;
+            FileData data = new FileData(mapping, objects.formatKey(name), objects::recordDamage);
             mapping.getContent().allowEviction(data.file.getSectionOffset(ROW_IDS_SECTION), data::mayHaveReaders);
             return data;
         });
-    }
-
-    /** Returns the object from which a read can fetch, or null if there is none. */
-    public @Nullable ObjectName findNeededObject() {
-        return neededObject;
-    }
-
-    /** Returns the object if {@link #retainLocally} has found it deleted, so that the file stays incomplete. */
-    public @Nullable ObjectName findMissingObject() {
-        return missingObject;
-    }
-
-    /** Fetches the whole file and keeps it on the local disk until it is freed. Blocks. */
-    public void retainLocally() throws IOException {
-        try {
-            mapping.getContent().retainObject();
-            neededObject = null;
-        } catch (NoSuchFileException e) {
-            // No later attempt can succeed.
-            missingObject = neededObject;
-            neededObject = null;
-            throw e;
-        }
     }
 
     /** Writes {@code selections}, which hold at least one row, as one data file with the columns of {@code schema}. */
@@ -123,11 +102,6 @@ public final class FileData extends RowData {
                         .putInt(schema.version())
                         .array());
         writer.finish();
-    }
-
-    /** Verifies the checksums that opening the file has not. */
-    public void verifyColumns() {
-        file.verifyColumns();
     }
 
     public RowIdMap getRowIds() {

@@ -31,6 +31,7 @@ public abstract sealed class RowData extends ReferenceCounted implements RowGrou
     public final EncodedColumn loadAdaptedColumn(ColumnSchema column) {
         if (findColumn(column.id()) instanceof FileColumn stored) {
             NativeMemory.loadSegment(stored.locateColumn());
+            stored.verifyChecksums();
         }
         return getAdaptedColumn(column);
     }

@@ -64,7 +64,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public @Nullable String findCorruption(int tableId) {
         TableVersion table = findTable(tableId);
-        return table != null && table.findEpoch(timestamp).isLost()
+        return table != null && table.findEpoch(timestamp).isUnreadable()
                 ? registry.getCorruptions()
                         .getOrDefault(tableId, PAST_CORRUPTION)
                         .formatMessage()

@@ -40,9 +40,15 @@ public final class SnapshotRegistry {
         horizon = Math.max(horizon, Math.min(watermark, timestamp));
     }
 
-    /** Returns the error of each table whose current epoch {@linkplain TableEpoch#isLost is lost}. */
+    /** Returns the error of each table whose current epoch {@linkplain TableEpoch#isUnreadable is unreadable}. */
     public Map<Integer, TableCorruption> getCorruptions() {
         return corruptionsByTableId;
+    }
+
+    /** Returns whether a table is unreadable, and no operator has discarded its rows. Thread-safe. */
+    public boolean hasRepairableTable() {
+        return !corruptionsByTableId.isEmpty()
+                && corruptionsByTableId.values().stream().anyMatch(TableCorruption::isRepairable);
     }
 
     public RetiredParts getRetiredParts() {

@@ -1,16 +1,27 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.SourceObjects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Why a table has lost its rows.
+ * Why a replica cannot read a table.
  *
- * @param isRepairable is false once a committed checkpoint has dropped the rows, so that {@code object} is not read again
+ * @param isRepairable is false once an operator has discarded the rows, so that {@code object} is not read again
  */
 public record TableCorruption(String description, @Nullable ObjectName object, boolean isRepairable) {
+    public static TableCorruption createDiscarded(SourceObjects objects, @Nullable ObjectName object) {
+        String key = object == null ? "an object of the table" : objects.formatKey(object);
+        return new TableCorruption(
+                key + " was unreadable, and the rows of its table have been discarded", object, false);
+    }
+
     /** Returns the description with the operator's remedies. */
     String formatMessage() {
-        return description + (isRepairable ? "; restore that object, or" : ";") + " reload the table in that source";
+        return description
+                + (isRepairable
+                        ? "; restore that object, or run \"livemirror admin discard-unreadable-rows\" and"
+                        : ";")
+                + " reload the table in that source";
     }
 }

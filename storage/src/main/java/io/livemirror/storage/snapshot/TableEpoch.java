@@ -11,11 +11,11 @@ public record TableEpoch(long timestamp, long floorRowId, boolean loading, boole
     public static final TableEpoch INITIAL = new TableEpoch(Long.MIN_VALUE, 0, false, false);
 
     /** Returns the only epoch of a table whose rows a corrupt object has made unreadable at every timestamp. */
-    public static TableEpoch createLost(long floorRowId, boolean loading) {
+    public static TableEpoch createUnreadable(long floorRowId, boolean loading) {
         return new TableEpoch(Long.MIN_VALUE, floorRowId, loading, true);
     }
 
-    public boolean isLost() {
+    public boolean isUnreadable() {
         return missingData && timestamp == Long.MIN_VALUE;
     }
 

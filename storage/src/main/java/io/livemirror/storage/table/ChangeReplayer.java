@@ -1,6 +1,6 @@
 package io.livemirror.storage.table;
 
-import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
@@ -105,7 +105,7 @@ final class ChangeReplayer {
                     table.truncateRows(timestamp, table.getCurrentEpoch().loading());
                 case Operation.LOAD_BEGIN -> table.truncateRows(timestamp, true);
                 case Operation.LOAD_END -> {
-                    if (table.getCurrentEpoch().isLost()) {
+                    if (table.getCurrentEpoch().isUnreadable()) {
                         table.skipRows(0, false);
                     }
                     table.changeState(timestamp, false, table.getCurrentEpoch().missingData());
@@ -116,14 +116,14 @@ final class ChangeReplayer {
 
         /** Applies the row changes from {@code startIndex} whose rows fit the write buffer, and returns their end. */
         int applyOrSkipSlice(int startIndex) {
-            boolean isLost = table.getCurrentEpoch().isLost();
-            sliceEndIndex = prepareSlice(startIndex, isLost);
-            if (!isLost) {
+            boolean isUnreadable = table.getCurrentEpoch().isUnreadable();
+            sliceEndIndex = prepareSlice(startIndex, isUnreadable);
+            if (!isUnreadable) {
                 try {
                     applySlice(startIndex);
                     return sliceEndIndex;
-                } catch (LivemirrorException e) {
-                    table.loseRowsOrThrow(e);
+                } catch (UnreadableFileException e) {
+                    table.markUnreadableOrThrow(e);
                 }
             }
             table.skipRows(probes.getRowCount(), table.getCurrentEpoch().loading());
@@ -224,13 +224,13 @@ final class ChangeReplayer {
             return new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId);
         }
 
-        private int prepareSlice(int startIndex, boolean isLost) {
+        private int prepareSlice(int startIndex, boolean isUnreadable) {
             byte[] operations = changes.operations();
             int maxChangeCount = changes.omitted() == null ? SLICE_CHANGE_COUNT : MAX_SLICE_CHANGE_COUNT;
             int limitIndex = Math.min(operations.length, startIndex + maxChangeCount);
             sliceFirstRowId = timeline.getNextRowId();
             activeGroup = null;
-            long capacity = isLost ? MAX_SLICE_CHANGE_COUNT : 1;
+            long capacity = isUnreadable ? MAX_SLICE_CHANGE_COUNT : 1;
             int rowCount = 0;
             int keyCount = 0;
             int endIndex = startIndex;
@@ -238,7 +238,7 @@ final class ChangeReplayer {
                 byte operation = operations[endIndex++];
                 rowCount += Operation.countRows(operation);
                 keyCount += Operation.countKeys(operation);
-                if (activeGroup == null && rowCount > 0 && !isLost) {
+                if (activeGroup == null && rowCount > 0 && !isUnreadable) {
                     activeGroup = table.getActiveGroup();
                     capacity = activeGroup.getEndRowId() - sliceFirstRowId;
                 }

@@ -1,6 +1,6 @@
 package io.livemirror.storage.table;
 
-import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.history.InsertionTimeline;
@@ -8,6 +8,7 @@ import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import io.livemirror.storage.snapshot.RowGroupList;
@@ -243,23 +244,29 @@ public final class TableStore {
         context.snapshots().getCorruptions().remove(id);
     }
 
-    /**
-     * Loses the rows if {@code error} names a corrupt object, and throws it otherwise. A corrupt local file must fail the
-     * store instead, because a restore replaces it and loses nothing.
-     */
-    public void loseRowsOrThrow(LivemirrorException error) {
-        if (!ObjectName.isObjectCorruption(error)) {
-            throw error;
-        }
-        String description = String.valueOf(error.getMessage());
-        loseRows(new TableCorruption(description, ObjectName.findName(description), true));
+    /** Returns whether a read has found the file of {@code group} corrupt or missing. */
+    public boolean isDamaged(RowGroup group) {
+        RangeObject object = group.getObject();
+        return object != null && context.objects().getDamageByName().containsKey(object.name());
     }
 
     /**
-     * Gives up all rows because of {@code corruption}, so that the source's other tables can continue. Until the table
-     * is truncated it stores no changes: without the earlier rows they would be wrong, and other replicas adopt files.
+     * Marks the table as unreadable if {@code error} concerns one of its data files in the object store, and throws it
+     * otherwise. A local file or an index run must fail the store instead, because a restore rebuilds it.
      */
-    public void loseRows(TableCorruption corruption) {
+    public void markUnreadableOrThrow(UnreadableFileException error) {
+        ObjectName name = context.objects().parseKey(error.getFileName());
+        if (name == null || name.kind() == ObjectName.Kind.INDEX) {
+            throw error;
+        }
+        markUnreadable(new TableCorruption(error.getMessage(), name, true));
+    }
+
+    /**
+     * Stops serving and storing the table on this replica, so that the source's other tables can continue. Its rows stay
+     * in the last checkpoint and the log, because the replica uploads nothing while {@code corruption} is repairable.
+     */
+    public void markUnreadable(TableCorruption corruption) {
         context.snapshots().getCorruptions().put(id, corruption);
         sealBuffer();
         recentKeys.close();
@@ -269,7 +276,7 @@ public final class TableStore {
     /** Consumes the row ids of changes to a lost table, which keeps later ids equal on all replicas. */
     void skipRows(int rowCount, boolean loading) {
         timeline.setNextRowId(getNextRowId() + rowCount);
-        setEpochs(List.of(TableEpoch.createLost(getNextRowId(), loading)));
+        setEpochs(List.of(TableEpoch.createUnreadable(getNextRowId(), loading)));
     }
 
     void changeState(long timestamp, boolean loading, boolean missingData) {

@@ -7,6 +7,8 @@ import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.DecodeArrays;
+import io.livemirror.storage.GarbageObjects;
+import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
@@ -14,6 +16,7 @@ import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.engine.LocalStorageEngine;
 import io.livemirror.storage.memory.HeapPages;
+import io.livemirror.storage.object.ObjectName;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Workload;
@@ -175,6 +178,7 @@ public final class ReplayBenchmark implements Clock {
 
     /** One source. Its log delivers announcements and checkpoints before the next batch. */
     private final class Source implements StoreListener {
+        final int sourceId;
         final SourceGenerator generator;
         final List<SourceStore> stores = new ArrayList<>();
         final List<byte[]> batches = new ArrayList<>();
@@ -183,6 +187,7 @@ public final class ReplayBenchmark implements Clock {
         long nextCheckpointMicros;
 
         Source(Workload workload, int index) throws IOException {
+            sourceId = index;
             generator = new SourceGenerator(workload, index);
             nextCheckpointMicros = REPORT_MICROS * index / workload.sourceCount();
             for (int replica = 0; replica < 2; replica++) {
@@ -237,6 +242,21 @@ public final class ReplayBenchmark implements Clock {
         @Override
         public void onCheckpointWritten(long uploadTerm, String checkpointName) {
             events.add(() -> stores.forEach(store -> store.onCheckpointCommitted(checkpointName)));
+        }
+
+        @Override
+        public void onGarbageFound(GarbageObjects garbage) {
+            backgroundTasks.add(() -> {
+                try {
+                    ObjectInventory inventory = engine.getInventory(sourceId);
+                    List<ObjectName> names =
+                            inventory.listCandidates(garbage, new long[0]).names();
+                    names.removeAll(engine.getReferences().releaseObjects(sourceId, 1, names));
+                    inventory.deleteObjects(names);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         }
 
         @Override

@@ -8,8 +8,6 @@ import java.util.concurrent.TimeUnit;
 final class CheckpointSchedule {
     /** Above this retention, a source writes a checkpoint before the interval has passed. */
     private static final double EARLY_CHECKPOINT_RETENTION = 0.3;
-    /** Above this retention, one source is about to cause backpressure on all others of the node. */
-    private static final double FULL_LOG_RETENTION = 0.9;
 
     private final ReplayEnvironment environment;
     private final CommittedLog committed;
@@ -29,8 +27,7 @@ final class CheckpointSchedule {
         previousMicros = environment.clock().getMicros() - environment.random().nextLong(intervalMicros);
     }
 
-    /** While {@code awaitsRepair}, a checkpoint would drop a table for good, so only a full log justifies one. */
-    boolean isDue(boolean awaitsRepair) {
+    boolean isDue() {
         long nowMicros = environment.clock().getMicros();
         if (checkpointCount != committed.getCheckpointCount()) {
             checkpointCount = committed.getCheckpointCount();
@@ -42,10 +39,7 @@ final class CheckpointSchedule {
                 && committed.hasChangesAfterCheckpoint()
                 // A log without a watermark may be the successor of a lost one, whose checkpoint must not be replaced.
                 && committed.getState().progress().watermarkMicros() != SourceWatermark.NO_WATERMARK
-                && (awaitsRepair
-                        ? group.computeOwnShare() > EARLY_CHECKPOINT_RETENTION
-                                || group.computeRetention() > FULL_LOG_RETENTION
-                        : ageMicros >= intervalMicros || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+                && (ageMicros >= intervalMicros || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
     }
 
     void postpone() {

@@ -72,12 +72,12 @@ final class EntryPrefetcher {
     }
 
     /** Starts the tasks that are due, and returns the last entry that replay should be given. */
-    long advancePrefetch(SourceStore store, @Nullable LogTail tail, long fedIndex, long appliedIndex) {
+    long advancePrefetch(SourceStore store, @Nullable LogTail tail, long submittedIndex, long appliedIndex) {
         if (tasks.isEmpty() && !store.isDiskBound()) {
             return Long.MAX_VALUE;
         }
         // A new leader can replace entries that were not saved.
-        requestedIndex = Math.max(fedIndex, Math.min(requestedIndex, log.getLastIndex()));
+        requestedIndex = Math.max(submittedIndex, Math.min(requestedIndex, log.getLastIndex()));
         boolean hasProgress = store.isDiskBound();
         while (hasProgress
                 && tasks.size() < MAX_TASK_COUNT

@@ -8,19 +8,23 @@ import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.ingest.LogTail;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.log.raft.EntryReader;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +46,7 @@ public final class ReplaySession {
     private final EntryPrefetcher prefetcher;
     private final BatchAssembler assembler;
     private final CheckpointSchedule schedule;
+    private final Consumer<GarbageObjects> garbageConsumer;
     private final Queue<Upload> uploads = new ArrayDeque<>();
     private final @Nullable String restoredName;
     /** The last entry that may have been saved before the restore or this process began; unknown until caught up. */
@@ -50,8 +55,8 @@ public final class ReplaySession {
     private @Nullable SourceStore store;
     private @Nullable Exception failure;
     private @Nullable String checkpointError;
-    private long fedIndex;
-    private SourceState fedState;
+    private long submittedIndex;
+    private SourceState submittedState;
     private long abandonedIndex;
     private long appliedIndex;
     private SourceState appliedState;
@@ -66,7 +71,12 @@ public final class ReplaySession {
     private record Upload(long uploadTerm, SourceEntry entry, byte[] body) {}
 
     /** Starts restoring the newest committed checkpoint. */
-    public ReplaySession(RaftGroup group, CommittedLog committed, ReplayEnvironment environment) {
+    public ReplaySession(
+            RaftGroup group,
+            CommittedLog committed,
+            ReplayEnvironment environment,
+            Consumer<GarbageObjects> garbageConsumer) {
+        this.garbageConsumer = garbageConsumer;
         this.group = group;
         this.committed = committed;
         log = group.getLog();
@@ -77,11 +87,11 @@ public final class ReplaySession {
         prefetcher = new EntryPrefetcher(group, environment);
         schedule = new CheckpointSchedule(environment, committed, group);
         restoredName = committed.findCheckpointName();
-        fedIndex = committed.getCheckpointCutIndex();
-        fedState = SourceSnapshot.computeState(log, fedIndex);
-        appliedIndex = fedIndex;
-        appliedState = fedState;
-        replayer = new Replayer(group.getGroupId(), environment, fedIndex, new Events());
+        submittedIndex = committed.getCheckpointCutIndex();
+        submittedState = SourceSnapshot.computeState(log, submittedIndex);
+        appliedIndex = submittedIndex;
+        appliedState = submittedState;
+        replayer = new Replayer(group.getGroupId(), environment, submittedIndex, new Events());
         replayer.restore(restoredName);
     }
 
@@ -98,11 +108,11 @@ public final class ReplaySession {
             return;
         }
         updateUploader(tail);
-        long prefetchedIndex = prefetcher.advancePrefetch(store, tail, fedIndex, appliedIndex);
-        feedEntries(tail, Math.min(prefetchedIndex, committed.getBoundaryIndex()));
+        long prefetchedIndex = prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex);
+        submitEntries(tail, Math.min(prefetchedIndex, committed.getBoundaryIndex()));
         if (clock.getMicros() >= nextTickMicros) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
-            replayer.tick(horizonMicros, schedule.isDue(findRepairableObject() != null) && uploadTerm > 0);
+            replayer.tick(horizonMicros, schedule.isDue() && uploadTerm > 0);
         }
     }
 
@@ -128,12 +138,40 @@ public final class ReplaySession {
         return store == null ? null : store.findCorruption();
     }
 
-    /** Returns the object of {@link #findCorruption}, or null if repairing it would not help. */
-    public @Nullable ObjectName findRepairableObject() {
-        if (failure instanceof LivemirrorException error && error.isCorruption()) {
-            return ObjectName.findName(String.valueOf(error.getMessage()));
+    /** Returns the corrupt or missing objects that have ended this session, or that its store needs. */
+    public List<ObjectName> listDamagedObjects() {
+        String key = switch (failure) {
+            case UnreadableFileException error -> error.getFileName();
+            // A member that is catching up may not know yet that its checkpoint has been replaced.
+            case NoSuchFileException error when group.isCaughtUp() -> error.getFile();
+            case null, default -> null;
+        };
+        if (key != null) {
+            ObjectName name = ObjectName.parseKey(group.getGroupId(), key);
+            return name == null ? List.of() : List.of(name);
         }
-        return store == null ? null : store.findRepairableObject();
+        return store == null ? List.of() : store.listDamagedObjects();
+    }
+
+    /** Returns the store once it has been restored, or else null. */
+    public @Nullable SourceStore findStore() {
+        return store;
+    }
+
+    public boolean isUploader() {
+        return uploadTerm > 0;
+    }
+
+    public boolean hasUnreadableTable() {
+        return store != null && store.hasUnreadableTable();
+    }
+
+    public void replaceCheckpointMetadata(ObjectName damagedName) {
+        replayer.execute(openStore -> openStore.replaceCheckpointMetadata(damagedName));
+    }
+
+    public void discardUnreadableRows() {
+        replayer.execute(SourceStore::discardUnreadableRows);
     }
 
     public @Nullable String getCheckpointError() {
@@ -142,11 +180,11 @@ public final class ReplaySession {
 
     /** Returns whether the log has been truncated past the next entry to feed, so that only a restore can continue. */
     public boolean isTruncated() {
-        return fedIndex < log.getSnapshot().index();
+        return submittedIndex < log.getSnapshot().index();
     }
 
-    public long getFedIndex() {
-        return fedIndex;
+    public long getSubmittedIndex() {
+        return submittedIndex;
     }
 
     public long getAppliedIndex() {
@@ -191,21 +229,23 @@ public final class ReplaySession {
         }
     }
 
-    private void feedEntries(@Nullable LogTail tail, long lastIndex) {
+    private void submitEntries(@Nullable LogTail tail, long lastIndex) {
         assembler.releaseThrough(appliedIndex);
         boolean hasMemory = !assembler.isWaiting();
-        while (hasMemory && fedIndex < lastIndex && log.countBytes(appliedIndex, fedIndex) < group.getWindowBytes()) {
-            List<LogEntry> entries = reader.read(fedIndex + 1, lastIndex, group.getWindowBytes());
+        while (hasMemory
+                && submittedIndex < lastIndex
+                && log.countBytes(appliedIndex, submittedIndex) < group.getWindowBytes()) {
+            List<LogEntry> entries = reader.read(submittedIndex + 1, lastIndex, group.getWindowBytes());
             if (entries.isEmpty()) {
                 return;
             }
             List<Replayer.Item> items = new ArrayList<>(entries.size());
-            long previousIndex = fedIndex;
+            long previousIndex = submittedIndex;
             for (int offset = 0; offset < entries.size() && hasMemory; offset++) {
                 hasMemory = tryAddItem(entries.get(offset), tail, items);
             }
-            if (fedIndex > previousIndex) {
-                replayer.submit(new Replayer.Work(items, fedIndex, fedState));
+            if (submittedIndex > previousIndex) {
+                replayer.submit(new Replayer.Work(items, submittedIndex, submittedState));
             }
         }
     }
@@ -213,47 +253,48 @@ public final class ReplaySession {
     /** Moves past the next entry, unless it starts a large batch that must wait for memory. */
     private boolean tryAddItem(LogEntry logEntry, @Nullable LogTail tail, List<Replayer.Item> items) {
         SourceEntry entry = logEntry.membership() ? null : SourceEntryCodec.decode(logEntry.header());
-        fedIndex++;
+        submittedIndex++;
         if (entry != null && !isSkipped(entry)) {
             if (!assembler.tryAdmit(entry, logEntry.body())) {
-                fedIndex--;
+                submittedIndex--;
                 return false;
             }
-            items.add(createItem(entry, logEntry.withBody(assembler.addEntry(fedIndex, entry, logEntry.body())), tail));
+            items.add(createItem(
+                    entry, logEntry.withBody(assembler.addEntry(submittedIndex, entry, logEntry.body())), tail));
         }
-        fedState = entry == null ? fedState : fedState.apply(entry);
+        submittedState = entry == null ? submittedState : submittedState.apply(entry);
         return true;
     }
 
     private Replayer.Item createItem(SourceEntry entry, LogEntry logEntry, @Nullable LogTail tail) {
-        EntryPrefetcher.Result prefetched = prefetcher.takeResult(fedIndex, logEntry.term());
+        EntryPrefetcher.Result prefetched = prefetcher.takeResult(submittedIndex, logEntry.term());
         ChangeBatch decoded =
-                prefetched != null ? prefetched.batch() : tail == null ? null : tail.takeDecoded(fedIndex);
+                prefetched != null ? prefetched.batch() : tail == null ? null : tail.takeDecoded(submittedIndex);
         return new Replayer.Item(
-                fedIndex,
+                submittedIndex,
                 entry,
                 logEntry.body(),
                 decoded,
                 prefetched == null ? null : prefetched.prefetch(),
-                fedIndex == uploadTerm);
+                submittedIndex == uploadTerm);
     }
 
-    /** Returns whether the entry at {@code fedIndex} is an abandoned fragment, or a checkpoint that the store has. */
+    /** Returns whether the entry at {@code submittedIndex} is an abandoned fragment, or a checkpoint that the store has. */
     private boolean isSkipped(SourceEntry entry) {
         if (entry instanceof SourceEntry.Part
                 || (entry instanceof SourceEntry.Changes changes && changes.incomplete())) {
-            if (!fedState.insideTransaction()) {
+            if (!submittedState.insideTransaction()) {
                 abandonedIndex = findAbandonIndex();
             }
-            return fedIndex < abandonedIndex;
+            return submittedIndex < abandonedIndex;
         }
         return entry instanceof SourceEntry.Checkpoint checkpoint
                 && checkpoint.name().equals(restoredName);
     }
 
-    /** Returns the entry that abandons the transaction that starts at {@code fedIndex}, or 0 if it commits. */
+    /** Returns the entry that abandons the transaction that starts at {@code submittedIndex}, or 0 if it commits. */
     private long findAbandonIndex() {
-        for (long index = fedIndex + 1; ; index++) {
+        for (long index = submittedIndex + 1; ; index++) {
             SourceEntry entry = SourceEntryCodec.findEntry(log, index);
             if (entry != null && entry.abandonsTransaction()) {
                 return index;
@@ -269,7 +310,7 @@ public final class ReplaySession {
         public void onRestored(SourceStore restored) {
             store = restored;
             // An empty unit of work publishes the watermark of the checkpoint.
-            replayer.submit(new Replayer.Work(List.of(), fedIndex, fedState));
+            replayer.submit(new Replayer.Work(List.of(), submittedIndex, submittedState));
             group.markChanged();
         }
 
@@ -294,6 +335,11 @@ public final class ReplaySession {
             }
             checkpointError = "cannot write a checkpoint: " + cause;
             schedule.postpone();
+        }
+
+        @Override
+        public void onGarbageFound(GarbageObjects garbage) {
+            garbageConsumer.accept(garbage);
         }
 
         @Override

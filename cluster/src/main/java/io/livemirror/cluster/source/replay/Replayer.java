@@ -11,6 +11,7 @@ import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.DecodeArrays;
 import io.livemirror.storage.BatchReplay;
+import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
@@ -73,6 +74,8 @@ final class Replayer implements StoreListener {
         void onUploaded(long uploadTerm, SourceEntry entry, byte[] body);
 
         void onCheckpointFailed(IOException cause);
+
+        void onGarbageFound(GarbageObjects garbage);
 
         /** Reports that the store could not be restored, or has been closed because of an error. */
         void onFailed(Exception cause);
@@ -163,8 +166,13 @@ final class Replayer implements StoreListener {
         report(() -> listener.onCheckpointFailed(cause));
     }
 
+    @Override
+    public void onGarbageFound(GarbageObjects garbage) {
+        report(() -> listener.onGarbageFound(garbage));
+    }
+
     /** Runs {@code step}, then the queued work and the store's own work. */
-    private void execute(Consumer<SourceStore> step) {
+    void execute(Consumer<SourceStore> step) {
         executor.execute(() -> {
             SourceStore openStore = store;
             if (openStore == null) {

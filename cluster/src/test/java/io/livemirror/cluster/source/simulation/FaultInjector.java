@@ -21,6 +21,7 @@ final class FaultInjector {
     private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
     private boolean diskLossAllowed;
     private boolean stopped;
+    private boolean isProlonging;
 
     FaultInjector(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -41,6 +42,8 @@ final class FaultInjector {
                 this::loseDiskData,
                 this::jumpClocks,
                 this::failObjectStore,
+                this::failObjectStoreOnNode,
+                this::zeroObjectReads,
                 this::moveSource,
                 this::idleSource,
                 _ -> cluster.addColumn());
@@ -49,6 +52,16 @@ final class FaultInjector {
             allFaults.stream().filter(_ -> scheduler.drawChance(0.5)).forEach(faults::add);
         }
         scheduler.repeat((100 + scheduler.random.nextInt(900)) * Scheduler.MILLISECOND, this::injectFault);
+    }
+
+    /** Keeps the current faults for longer than every timeout, without adding or repairing any. */
+    void prolongFaults() {
+        isProlonging = true;
+        scheduler.runFor(100 * Scheduler.SECOND);
+        cluster.hasLongFault = true;
+        scheduler.runFor(50 * Scheduler.SECOND);
+        isProlonging = false;
+        List.copyOf(pendingRepairs).forEach(this::scheduleRepair);
     }
 
     /** Repairs everything. */
@@ -63,6 +76,9 @@ final class FaultInjector {
     }
 
     private void injectFault() {
+        if (isProlonging) {
+            return;
+        }
         if (stopped) {
             // A write that has already failed can stop its node later.
             cluster.nodes.forEach(SimulatedNode::start);
@@ -82,7 +98,7 @@ final class FaultInjector {
         pendingRepairs.add(repair);
         long maximumNanos = scheduler.drawChance(0.5) ? 300 * Scheduler.MILLISECOND : 4 * Scheduler.SECOND;
         scheduler.schedule(scheduler.random.nextLong(maximumNanos), () -> {
-            if (pendingRepairs.remove(repair)) {
+            if (!isProlonging && pendingRepairs.remove(repair)) {
                 repair.run();
             }
         });
@@ -193,6 +209,22 @@ final class FaultInjector {
     private void failObjectStore(SimulatedNode unused) {
         cluster.objectStore.failureProbability = scheduler.drawChance(0.5) ? 1 : 0.2;
         scheduleRepair(() -> cluster.objectStore.failureProbability = 0);
+    }
+
+    private void failObjectStoreOnNode(SimulatedNode node) {
+        node.objectStore.isUnreachable = true;
+        scheduleRepair(() -> node.objectStore.isUnreachable = false);
+    }
+
+    private void zeroObjectReads(SimulatedNode node) {
+        String suffix = scheduler.drawElement(
+                List.of("", ".flush", ".flush", ".rewrite", ".index", ".checkpoint", ".deletions"));
+        node.objectStore.zeroedKeys = key -> key.endsWith(suffix);
+        if (scheduler.drawChance(0.5)) {
+            node.kill();
+            node.start();
+        }
+        scheduleRepair(() -> node.objectStore.zeroedKeys = _ -> false);
     }
 
     private void idleSource(SimulatedNode unused) {

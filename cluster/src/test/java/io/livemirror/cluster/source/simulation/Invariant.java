@@ -24,6 +24,10 @@ enum Invariant {
     SNAPSHOT_IS_EXACT_PREFIX,
     /** Whatever is saved can be replayed, and every committed checkpoint that still exists can be restored. */
     REPLAY_NEVER_FAILS,
+    /** No object is deleted while a replica or a pin on a node that replies references it. */
+    REFERENCED_OBJECTS_ARE_READABLE,
+    /** No checkpoint omits a table because its uploader could not read it. */
+    ONLY_AN_OPERATOR_DISCARDS_ROWS,
     /** No change finds an unexpected or a missing key, as a repeated one would. */
     NOTHING_IS_APPLIED_TWICE,
     /** The reported lag is at least the age of the oldest saved transaction that the snapshot excludes. */

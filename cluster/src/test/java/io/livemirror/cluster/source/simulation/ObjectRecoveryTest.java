@@ -2,8 +2,10 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +13,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery from corrupt data files. Node 1 leads, and node 2 also serves. */
 class ObjectRecoveryTest {
@@ -35,7 +39,7 @@ class ObjectRecoveryTest {
     @Test
     void peerRepairsCorruptFilesFromItsCache() throws IOException {
         Map<String, byte[]> originals = corruptDataFiles();
-        originals.forEach((key, content) -> second.objectCache.put(key, MemorySegment.ofArray(content)));
+        originals.forEach((key, content) -> second.objectStore.cache.put(key, MemorySegment.ofArray(content)));
         first.kill();
         first.start();
         cluster.waitUntil("the replica notices", () -> findCorruption(first) != null);
@@ -86,21 +90,150 @@ class ObjectRecoveryTest {
     }
 
     @Test
-    void sourceThatHasLostATableStillTruncatesItsLog() throws IOException {
+    void unreadableSourceStopsOnlyItsOwnSenderUntilAnOperatorDiscardsItsRows() throws IOException {
         corruptDataFiles();
+        SimulatedSender other = cluster.addSender();
         cluster.nodes.forEach(SimulatedNode::kill);
+        List<String> keys = listObjects("");
         cluster.nodes.forEach(SimulatedNode::start);
         sender.generates = true;
-        scheduler.runFor(120 * Scheduler.SECOND);
+        scheduler.runFor(300 * Scheduler.SECOND);
+        assertThat(sender.isSaving()).isFalse();
+        assertThat(other.isSaving()).isTrue();
+        assertThat(List.of(first, second)).noneMatch(SimulatedNode::isReady);
+        assertThat(listObjects("")).isEqualTo(keys);
 
+        cluster.hasDiscardedRows = true;
+        assertThat(cluster.findLeader(other.sourceId).process.sourceNode.discardUnreadableRows(other.sourceId))
+                .isFalse();
+        assertThat(cluster.findLeader(sender.sourceId).process.sourceNode.discardUnreadableRows(sender.sourceId))
+                .isTrue();
+        cluster.waitUntil("the cluster recovers", cluster::isRecovered);
         assertThat(sender.isSaving()).isTrue();
-        assertThat(findCorruption(first)).contains("a checkpoint has since dropped its rows");
+        assertThat(List.of(first, second)).allMatch(node -> findCorruption(node).contains("have been discarded"));
+    }
+
+    @Test
+    void replicaThatReadsZerosIsNotReadyAndDropsNothingAsTheOnlyLeader() throws IOException {
+        first.objectStore.zeroedKeys = key -> key.endsWith(".flush") || key.endsWith(".rewrite");
+        first.kill();
+        first.start();
+        scheduler.runFor(10 * Scheduler.SECOND);
+        assertThat(first.isReady()).isFalse();
+
+        second.kill();
+        List<String> manifests = listObjects(".checkpoint");
+        scheduler.runFor(300 * Scheduler.SECOND);
+        assertThat(sender.isSaving()).isFalse();
+        assertThat(listObjects(".checkpoint")).isNotEmpty().isSubsetOf(manifests);
+
+        first.objectStore.zeroedKeys = _ -> false;
+        second.start();
+        waitUntilRepaired(first, second);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runningReplicaReplacesAnUnreadableManifest(boolean isMissing) throws IOException {
+        waitUntilIdle();
+        cluster.hasCorruptObject = true;
+        for (String key : listObjects(".checkpoint")) {
+            cluster.objectStore.delete(key);
+            if (!isMissing) {
+                cluster.objectStore.put(key, MemorySegment.ofArray(new byte[100]));
+            }
+        }
+        first.kill();
+        first.start();
+        waitUntilRepaired(first);
+    }
+
+    @Test
+    void scrubberRepairsObjectsThatNothingReads() throws IOException {
+        Map<String, byte[]> originals = corruptDataFiles();
+        for (SimulatedNode node : List.of(first, second)) {
+            originals.forEach((key, content) -> node.objectStore.cache.put(key, MemorySegment.ofArray(content)));
+        }
+        String manifest = listObjects(".checkpoint").getFirst();
+        cluster.objectStore.put(manifest, MemorySegment.ofArray(new byte[100]));
+        scheduler.runFor(60 * Scheduler.SECOND);
+
+        assertThat(originals)
+                .isNotEmpty()
+                .allSatisfy((key, content) -> assertThat(readObject(key)).isEqualTo(content));
+        assertThat(listObjects(".checkpoint")).hasSize(1).doesNotContain(manifest);
+    }
+
+    @Test
+    void pinOfAPausedReplicaKeepsItsObjectsUntilItCloses() throws IOException {
+        SourceStore store = second.process.sourceNode.findStore(sender.sourceId);
+        SnapshotPin pin = store.pinSnapshot(store.getWatermark());
+        var rows = cluster.snapshotChecker.readRows(pin);
+        List<String> keys = listObjects("");
+        second.process.pause();
+        scheduler.runFor(100 * Scheduler.SECOND);
+        second.process.resume();
+        cluster.moveSource(sender.sourceId, List.of(3, 1, 2));
+        scheduler.runFor(200 * Scheduler.SECOND);
+        assertThat(cluster.snapshotChecker.readRows(pin)).isEqualTo(rows);
+        assertThat(listObjects("")).containsAnyElementsOf(keys);
+
+        pin.close();
+        scheduler.runFor(15 * Scheduler.SECOND);
+        assertThat(listObjects("")).doesNotContainAnyElementsOf(keys);
+    }
+
+    @Test
+    void garbageIsDeletedWithoutAReplicaThatStaysSilent() throws IOException {
+        List<String> keys = listObjects("");
+        cluster.hasLongFault = true;
+        second.process.pause();
+        scheduler.runFor(150 * Scheduler.SECOND);
+        assertThat(listObjects("")).doesNotContainAnyElementsOf(keys);
+        second.process.resume();
+        waitUntilRepaired(second);
+    }
+
+    @Test
+    void droppedSourceKeepsPinnedObjectsAndLeavesNoneAfterARestart() throws IOException {
+        SourceStore store = second.process.sourceNode.findStore(sender.sourceId);
+        SnapshotPin pin = store.pinSnapshot(store.getWatermark());
+        second.process.openPins.add(pin);
+        var rows = cluster.snapshotChecker.readRows(pin);
+        sender.stop();
+        cluster.updateCatalog(editor -> editor.removeObject(sender.sourceId));
+        scheduler.runFor(200 * Scheduler.SECOND);
+        assertThat(cluster.snapshotChecker.readRows(pin)).isEqualTo(rows);
+
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        scheduler.runFor(15 * Scheduler.SECOND);
+        assertThat(listObjects("")).isEmpty();
+        assertThat(cluster.objectStore.list("dropped/")).isEmpty();
+    }
+
+    private void waitUntilIdle() {
+        sender.generates = false;
+        scheduler.runFor(30 * Scheduler.SECOND);
+    }
+
+    private List<String> listObjects(String suffix) throws IOException {
+        return cluster.objectStore.list("sources/" + sender.sourceId + "/").stream()
+                .filter(key -> key.endsWith(suffix))
+                .toList();
+    }
+
+    private byte[] readObject(String key) {
+        try {
+            return cluster.objectStore.get(key);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Lets the source become idle, so that its files stay, and damages their trailers. Returns their former contents. */
     private Map<String, byte[]> corruptDataFiles() throws IOException {
-        sender.generates = false;
-        scheduler.runFor(30 * Scheduler.SECOND);
+        waitUntilIdle();
         cluster.hasCorruptObject = true;
         Map<String, byte[]> originals = new HashMap<>();
         for (String key : cluster.objectStore.list("sources/")) {

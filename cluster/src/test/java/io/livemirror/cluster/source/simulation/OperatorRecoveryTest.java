@@ -124,7 +124,7 @@ class OperatorRecoveryTest {
         cluster.nodes.forEach(SimulatedNode::kill);
         cluster.objectStore.list("sources/").forEach(cluster.objectStore.reliableStore::delete);
         copy.forEach((key, content) -> cluster.objectStore.reliableStore.put(key, MemorySegment.ofArray(content)));
-        cluster.nodes.forEach(node -> node.objectCache.list("").forEach(node.objectCache::delete));
+        cluster.nodes.forEach(node -> node.objectStore.cache.list("").forEach(node.objectStore.cache::delete));
         cluster.hasCorruptObject = true;
         cluster.nodes.forEach(SimulatedNode::start);
         scheduler.runFor(3 * Scheduler.SECOND);

@@ -45,6 +45,11 @@ final class SimulatedCluster implements AutoCloseable {
     /** Whether a test has corrupted an object, so that a replica may refuse a table. */
     boolean hasCorruptObject;
 
+    boolean hasDiscardedRows;
+
+    /** Whether a fault has lasted long enough for objects to be deleted without the reply of a node. */
+    boolean hasLongFault;
+
     long sendIntervalNanos = 40 * Scheduler.MILLISECOND;
 
     final CatalogService catalogs;
@@ -223,9 +228,10 @@ final class SimulatedCluster implements AutoCloseable {
                 waitUntil("nodeId=%d serves all of sourceId=%d".formatted(nodeId, sender.sourceId), () -> {
                     SimulatedProcess process = getNode(nodeId).process;
                     SourceStore store = process == null ? null : process.sourceNode.findStore(sender.sourceId);
-                    return store != null && store.getWatermark() >= lastMicros;
+                    return store != null
+                            && store.getWatermark() >= lastMicros
+                            && snapshotChecker.checkReplica(process, sender);
                 });
-                snapshotChecker.checkReplica(getNode(nodeId).process, sender);
             }
         }
         waitUntil(

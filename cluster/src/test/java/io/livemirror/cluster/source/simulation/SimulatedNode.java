@@ -1,9 +1,10 @@
 package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.time.Clock;
 import io.livemirror.log.raft.RaftGroup;
-import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -12,8 +13,7 @@ final class SimulatedNode implements Clock {
     static final long HEALTHY_LATENCY_NANOS = Scheduler.MILLISECOND;
 
     final int id;
-    /** The objects that this node reads from its own copy. */
-    final MemoryObjectStore objectCache = new MemoryObjectStore();
+    final RemoteObjectStore objectStore;
 
     SimulatedDisk disk;
     long wallOffsetMicros;
@@ -35,6 +35,7 @@ final class SimulatedNode implements Clock {
     SimulatedNode(SimulatedCluster cluster, int id) {
         this.cluster = cluster;
         this.id = id;
+        objectStore = new RemoteObjectStore(cluster);
         monotonicOffsetNanos = cluster.scheduler.random.nextLong();
         wipeDisk();
     }
@@ -92,10 +93,21 @@ final class SimulatedNode implements Clock {
 
     void onCycleEnded() {
         Exception failure = process.sourceNode.getReplayFailure();
-        if (failure != null) {
+        if (failure != null && !isInjectedReadFailure(failure)) {
             throw new AssertionError(Invariant.REPLAY_NEVER_FAILS + ": " + failure, failure);
         }
         cluster.logChecker.checkNode(this);
+    }
+
+    /** Returns whether an injected fault explains {@code failure}. Only a node that has timed out may find an object deleted. */
+    boolean isInjectedReadFailure(Exception failure) {
+        return (failure instanceof UnreadableFileException || failure instanceof UncheckedIOException)
+                ? mayFindDamage()
+                : failure instanceof LivemirrorException error && error.getSqlState() == SqlState.IO_ERROR;
+    }
+
+    boolean mayFindDamage() {
+        return objectStore.hasReturnedZeros || cluster.hasCorruptObject || cluster.hasLongFault;
     }
 
     void onFatalError(LivemirrorException error) {

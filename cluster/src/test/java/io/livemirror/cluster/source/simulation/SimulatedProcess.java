@@ -8,7 +8,9 @@ import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.protocol.transport.Transport;
+import io.livemirror.storage.CheckpointContents;
 import io.livemirror.storage.MemoryUsage;
+import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
@@ -16,7 +18,8 @@ import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.engine.LocalStorageEngine;
-import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.DroppedSources;
+import io.livemirror.storage.object.ObjectReferences;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +40,7 @@ final class SimulatedProcess {
     final Map<Integer, Long> savedWatermarksAtStart = new HashMap<>();
 
     private final Scheduler scheduler;
-    private final SimulatedNode node;
+    final SimulatedNode node;
     private final CatalogService catalogs;
     final StorageEngine engine;
     private final List<SourceStore> openedStores = new ArrayList<>();
@@ -59,7 +62,7 @@ final class SimulatedProcess {
         engine = new LocalStorageEngine(
                 new StorageConfiguration(Path.of("spill"), 256 << 20, 16, 64, 32, Duration.ofMillis(200), 16),
                 node.disk,
-                new CachingObjectStore(cluster.objectStore, node.objectCache),
+                node.objectStore,
                 node,
                 task -> {
                     storageTasks.add(task);
@@ -186,13 +189,23 @@ final class SimulatedProcess {
         }
 
         @Override
-        public boolean repairObject(int sourceId, ObjectName name) throws IOException {
-            return engine.repairObject(sourceId, name);
+        public CheckpointContents describeCheckpoint(int sourceId, String checkpointName) throws IOException {
+            return engine.describeCheckpoint(sourceId, checkpointName);
         }
 
         @Override
-        public void deleteSourceObjects(int sourceId) throws IOException {
-            engine.deleteSourceObjects(sourceId);
+        public ObjectInventory getInventory(int sourceId) {
+            return engine.getInventory(sourceId);
+        }
+
+        @Override
+        public ObjectReferences getReferences() {
+            return engine.getReferences();
+        }
+
+        @Override
+        public DroppedSources getDroppedSources() {
+            return engine.getDroppedSources();
         }
 
         @Override

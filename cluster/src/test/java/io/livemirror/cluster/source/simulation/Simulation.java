@@ -8,6 +8,7 @@ public final class Simulation {
 
     private static final double NODE_TURNOVER_PROBABILITY =
             Double.parseDouble(System.getProperty("simulation.turnoverProbability", "0.15"));
+    private static final double LONG_FAULT_PROBABILITY = 0.05;
 
     private Simulation() {}
 
@@ -53,6 +54,10 @@ public final class Simulation {
             }
             FaultInjector faults = new FaultInjector(cluster);
             scheduler.runFor(12 * Scheduler.SECOND);
+            if (scheduler.drawChance(LONG_FAULT_PROBABILITY)) {
+                faults.prolongFaults();
+                scheduler.runFor(4 * Scheduler.SECOND);
+            }
             faults.stop();
             if (scheduler.drawChance(NODE_TURNOVER_PROBABILITY)) {
                 cluster.waitUntil("the cluster recovers", cluster::isRecovered);

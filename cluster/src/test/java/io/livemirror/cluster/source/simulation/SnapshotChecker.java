@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
@@ -66,11 +67,17 @@ final class SnapshotChecker {
                 .lagMicros();
     }
 
-    void checkReplica(SimulatedProcess process, SimulatedSender sender) {
+    /** Returns false if an injected fault has kept the replica from reading. */
+    boolean checkReplica(SimulatedProcess process, SimulatedSender sender) {
         SourceStore store = process.sourceNode.findStore(sender.sourceId);
         if (store == null || store.getWatermark() == SourceStore.NO_TIMESTAMP) {
-            return;
+            return true;
         }
+        Invariant.ONLY_AN_OPERATOR_DISCARDS_ROWS.check(
+                cluster.hasDiscardedRows
+                        || store.findCorruption() == null
+                        || !store.listDamagedObjects().isEmpty(),
+                store::findCorruption);
         Invariant.NOTHING_IS_APPLIED_TWICE.check(store.getAnomalyCount() == 0, () -> "sourceId=" + sender.sourceId);
         Invariant.SAVED_DATA_SURVIVES.check(
                 store.getWatermark() >= process.savedWatermarksAtStart.getOrDefault(sender.sourceId, Long.MIN_VALUE),
@@ -82,26 +89,39 @@ final class SnapshotChecker {
                 newestMicros - (scheduler.drawChance(0.5) ? 0 : scheduler.random.nextLong(500_000)));
         SnapshotPin pin = store.pinSnapshot(timestampMicros);
         if (pin == null) {
-            return;
+            return true;
         }
-        checkPin(pin, sender);
+        boolean isRead = checkPin(process.node, pin, sender);
         if (scheduler.drawChance(0.9)) {
             pin.close();
-            return;
+            return isRead;
         }
         process.openPins.add(pin);
         scheduler.schedule(
-                scheduler.random.nextLong(4 * Scheduler.SECOND),
+                scheduler.random.nextLong((scheduler.drawChance(0.1) ? 100 : 4) * Scheduler.SECOND),
                 () -> process.runTask(() -> {
-                    checkPin(pin, sender);
+                    checkPin(process.node, pin, sender);
                     pin.close();
                 }));
+        return isRead;
     }
 
-    private void checkPin(SnapshotPin pin, SimulatedSender sender) {
-        if (cluster.hasCorruptObject && pin.findCorruption(cluster.getSchema().id()) != null) {
-            return;
+    private boolean checkPin(SimulatedNode node, SnapshotPin pin, SimulatedSender sender) {
+        String corruption = pin.findCorruption(cluster.getSchema().id());
+        if (corruption != null) {
+            Invariant.REFERENCED_OBJECTS_ARE_READABLE.check(node.mayFindDamage(), () -> corruption);
+            return false;
         }
+        try {
+            compareRows(pin, sender);
+            return true;
+        } catch (LivemirrorException e) {
+            Invariant.REFERENCED_OBJECTS_ARE_READABLE.check(node.isInjectedReadFailure(e), e::toString);
+            return false;
+        }
+    }
+
+    private void compareRows(SnapshotPin pin, SimulatedSender sender) {
         long sequence = sender.history.findSequenceAt(pin.getTimestamp());
         Map<Long, Long> expectedRows = sender.history.getRowsAfter(sequence);
         List<Map.Entry<Long, Long>> rows = readRows(pin);

@@ -1,12 +1,12 @@
-package io.livemirror.storage.maintenance;
+package io.livemirror.storage;
 
 import io.livemirror.storage.object.ObjectName;
 import java.util.Set;
 
 /**
- * The objects that are deleted once a checkpoint is committed.
+ * The objects that neither a committed checkpoint nor any later one references.
  *
- * @param horizon is the checkpoint's. Its files hold every row that is not deleted at that timestamp.
+ * @param horizon is the oldest snapshot that the checkpoint holds
  */
 public record GarbageObjects(ObjectName firstRetainedName, Set<ObjectName> referencedNames, long horizon) {
     public boolean containsName(ObjectName name) {

@@ -1,0 +1,206 @@
+package io.livemirror.cluster.source.object;
+
+import io.livemirror.storage.GarbageObjects;
+import io.livemirror.storage.ObjectInventory;
+import io.livemirror.storage.object.ObjectName;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the garbage of one source, on the log thread. A pass lists the candidates, asks every node that may read the
+ * source to release them, and deletes those that no node references. Garbage stays garbage under every later
+ * checkpoint, so a pass may continue after another node has become the uploader.
+ */
+final class ObjectCollector {
+    private static final long REQUEST_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(1);
+    /** A source with changes starts a pass at each checkpoint, which is sooner. */
+    private static final long PASS_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(12);
+
+    private static final long FIRST_DROP_INTERVAL_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+    /**
+     * A node that stays down must not fill the object store. Requests are counted instead of time, so that a pause of
+     * this process expires nothing.
+     */
+    private static final int MAX_UNANSWERED_COUNT = 120;
+
+    private final ObjectContext context;
+    private final int sourceId;
+    /** For each other node that may reference objects, the requests since its last message. */
+    private final SortedMap<Integer, Integer> unansweredCounts = new TreeMap<>();
+
+    private Collection<Integer> servingNodeIds = List.of();
+    private @Nullable GarbageObjects garbage;
+    private boolean isDropped;
+    private boolean isRunning;
+    private long nextPassMicros = Long.MAX_VALUE;
+    private long passIntervalMicros = PASS_INTERVAL_MICROS;
+    private @Nullable Request request;
+
+    private final class Request {
+        final long id = context.environment().random().nextLong();
+        final ObjectInventory.DeletionCandidates candidates;
+        final Set<ObjectName> unreferencedNames;
+        final Set<Integer> pendingNodeIds = new TreeSet<>(unansweredCounts.keySet());
+        long nextSendMicros = Long.MIN_VALUE;
+
+        Request(ObjectInventory.DeletionCandidates candidates) {
+            this.candidates = candidates;
+            unreferencedNames = new LinkedHashSet<>(candidates.names());
+        }
+    }
+
+    ObjectCollector(ObjectContext context, int sourceId) {
+        this.context = context;
+        this.sourceId = sourceId;
+    }
+
+    /** A node that has served the source is asked until it replies that it references nothing. */
+    void setServingNodes(Collection<Integer> nodeIds) {
+        servingNodeIds = nodeIds;
+        nodeIds.forEach(this::addReader);
+    }
+
+    void addReader(int nodeId) {
+        if (nodeId != context.transport().getLocalNodeId()
+                && unansweredCounts.putIfAbsent(nodeId, 0) == null
+                && request != null) {
+            request.pendingNodeIds.add(nodeId);
+        }
+    }
+
+    void setGarbage(GarbageObjects newGarbage) {
+        garbage = newGarbage;
+        nextPassMicros = Long.MIN_VALUE;
+    }
+
+    /** Makes every object garbage. */
+    void markDropped() {
+        isDropped = true;
+        // The other replicas close their stores at about the same time.
+        passIntervalMicros = FIRST_DROP_INTERVAL_MICROS;
+        servingNodeIds = List.of();
+        nextPassMicros = Long.MIN_VALUE;
+    }
+
+    boolean isIdle() {
+        return !isRunning && nextPassMicros == Long.MAX_VALUE;
+    }
+
+    void runDueWork(long nowMicros, long[] pinnedTimestamps) {
+        if (request != null && nowMicros >= request.nextSendMicros) {
+            sendRequest(request);
+        } else if (!isRunning && nowMicros >= nextPassMicros) {
+            isRunning = true;
+            nextPassMicros = Long.MAX_VALUE;
+            GarbageObjects listed = isDropped ? null : Objects.requireNonNull(garbage);
+            context.runBlocking(
+                    "list the garbage of sourceId=" + sourceId,
+                    () -> listed == null
+                            ? listDroppedObjects()
+                            : context.getInventory(sourceId).listCandidates(listed, pinnedTimestamps),
+                    candidates -> candidates.ifPresentOrElse(this::requestRelease, () -> finishPass(false)));
+        }
+    }
+
+    private ObjectInventory.DeletionCandidates listDroppedObjects() throws IOException {
+        context.environment().storage().getDroppedSources().addSource(sourceId);
+        return new ObjectInventory.DeletionCandidates(
+                context.getInventory(sourceId).listObjects(), false);
+    }
+
+    private void requestRelease(ObjectInventory.DeletionCandidates candidates) {
+        request = new Request(candidates);
+        context.getReferences()
+                .releaseObjects(sourceId, context.transport().getLocalNodeId(), candidates.names())
+                .forEach(request.unreferencedNames::remove);
+        if (request.unreferencedNames.isEmpty()) {
+            request.pendingNodeIds.clear();
+        }
+        sendRequest(request);
+    }
+
+    private void sendRequest(Request sent) {
+        sent.nextSendMicros = context.getMicros() + REQUEST_INTERVAL_MICROS;
+        for (int nodeId : List.copyOf(sent.pendingNodeIds)) {
+            boolean isTimedOut = unansweredCounts.merge(nodeId, 1, Integer::sum) > MAX_UNANSWERED_COUNT;
+            new ObjectMessage(
+                            isTimedOut ? ObjectMessage.Type.RELEASE_AFTER_TIMEOUT : ObjectMessage.Type.RELEASE,
+                            sourceId,
+                            sent.id,
+                            sent.candidates.names())
+                    .sendTo(context.transport(), List.of(nodeId));
+            if (isTimedOut) {
+                sent.pendingNodeIds.remove(nodeId);
+                removeFormerReader(nodeId);
+            }
+        }
+        deleteIfReleased(sent);
+    }
+
+    private void removeFormerReader(int nodeId) {
+        if (!servingNodeIds.contains(nodeId)) {
+            unansweredCounts.remove(nodeId);
+        }
+    }
+
+    void onReply(int nodeId, ObjectMessage reply) {
+        if (request != null && request.id == reply.requestId() && request.pendingNodeIds.remove(nodeId)) {
+            reply.names().forEach(request.unreferencedNames::remove);
+            if (reply.type() == ObjectMessage.Type.UNREFERENCED) {
+                removeFormerReader(nodeId);
+            }
+            deleteIfReleased(request);
+        }
+        unansweredCounts.replace(nodeId, 0);
+    }
+
+    private void deleteIfReleased(Request answered) {
+        if (answered.pendingNodeIds.isEmpty()) {
+            request = null;
+            boolean isComplete = !answered.candidates.hasRetainedObjects()
+                    && answered.unreferencedNames.size()
+                            == answered.candidates.names().size();
+            // A drop during this pass has made another one due.
+            boolean removesSource = isComplete && isDropped && nextPassMicros == Long.MAX_VALUE;
+            context.runBlocking(
+                    "delete the garbage of sourceId=" + sourceId,
+                    () -> {
+                        context.getInventory(sourceId).deleteObjects(answered.unreferencedNames);
+                        if (removesSource) {
+                            context.environment().storage().getDroppedSources().removeSource(sourceId);
+                        }
+                        return isComplete;
+                    },
+                    result -> finishPass(result.orElse(false)));
+        }
+    }
+
+    /** Tells the nodes that have timed out, until they reply, because an idle source sends them no other request. */
+    void notifyTimedOutNodes() {
+        unansweredCounts.forEach((nodeId, count) -> {
+            if (count > MAX_UNANSWERED_COUNT && !isRunning) {
+                new ObjectMessage(ObjectMessage.Type.RELEASE_AFTER_TIMEOUT, sourceId, 0, List.of())
+                        .sendTo(context.transport(), List.of(nodeId));
+            }
+        });
+    }
+
+    private void finishPass(boolean isComplete) {
+        isRunning = false;
+        if (!isComplete) {
+            nextPassMicros = Math.min(nextPassMicros, context.getMicros() + passIntervalMicros);
+            passIntervalMicros = Math.min(PASS_INTERVAL_MICROS, 2 * passIntervalMicros);
+        } else if (isIdle()) {
+            garbage = null;
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.livemirror.storage;
+
+import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.storage.object.ObjectName;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+
+/** One source's objects in the object store, whether or not a store is open. All methods block and are thread-safe. */
+public interface ObjectInventory {
+    /** Objects that no retained checkpoint needs, and whether such a checkpoint keeps others from being listed. */
+    record DeletionCandidates(List<ObjectName> names, boolean hasRetainedObjects) {}
+
+    List<ObjectName> listObjects() throws IOException;
+
+    /** Lists {@code garbage}, except what backups hold and a checkpoint for each of {@code pinnedTimestamps}. */
+    DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException;
+
+    /** Deletes objects that every node has released, the manifests first. */
+    void deleteObjects(Collection<ObjectName> names) throws IOException;
+
+    /** Frees this node's cached copies of objects that another node deletes. */
+    void discardCachedCopies(Collection<ObjectName> names) throws IOException;
+
+    /** Verifies the stored object, not a cached copy, and returns its size. */
+    long verifyObject(ObjectName name) throws IOException, UnreadableFileException;
+
+    /** Replaces a corrupt or missing object with this node's copy, if that is valid. Returns whether the stored object is now valid. */
+    boolean repairObject(ObjectName name) throws IOException;
+}

@@ -1,0 +1,128 @@
+package io.livemirror.storage.checkpoint;
+
+import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.storage.CheckpointContents;
+import io.livemirror.storage.GarbageObjects;
+import io.livemirror.storage.ObjectInventory;
+import io.livemirror.storage.memory.Mapping;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.ObjectVerifier;
+import io.livemirror.storage.object.SourceObjects;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lists, verifies, repairs and deletes the objects of one source. */
+public record StoredObjectInventory(SourceObjects objects) implements ObjectInventory {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoredObjectInventory.class);
+
+    @Override
+    public List<ObjectName> listObjects() throws IOException {
+        return objects.listObjects();
+    }
+
+    @Override
+    public DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException {
+        List<ObjectName> names = new ArrayList<>(objects.listObjects());
+        names.removeIf(name -> !garbage.containsName(name));
+        Set<ObjectName> retainedNames = objects.listHeldObjects();
+        Set<Long> uncoveredTimestamps = Arrays.stream(pinnedTimestamps)
+                .filter(timestamp -> timestamp < garbage.horizon())
+                .boxed()
+                .collect(Collectors.toCollection(HashSet::new));
+        for (ObjectName name : names.reversed()) {
+            Manifest manifest = name.kind() == ObjectName.Kind.CHECKPOINT && !uncoveredTimestamps.isEmpty()
+                    ? findManifest(name)
+                    : null;
+            if (manifest != null
+                    && uncoveredTimestamps.removeIf(
+                            timestamp -> manifest.horizon() <= timestamp && timestamp <= manifest.watermark())) {
+                retainedNames.add(name);
+                retainedNames.addAll(manifest.describeGarbage(name).referencedNames());
+            }
+        }
+        return new DeletionCandidates(names, names.removeAll(retainedNames));
+    }
+
+    private @Nullable Manifest findManifest(ObjectName name) throws IOException {
+        try {
+            return Manifest.readManifest(objects, name);
+        } catch (NoSuchFileException | UnreadableFileException _) {
+            // Nothing can be restored from it.
+            return null;
+        }
+    }
+
+    public CheckpointContents describeCheckpoint(String checkpointName) throws IOException {
+        ObjectName name = CheckpointCoordinator.parseName(checkpointName);
+        Manifest manifest = Manifest.readManifest(objects, name);
+        return new CheckpointContents(
+                manifest.horizon(),
+                Stream.concat(
+                                manifest.describeGarbage(name).referencedNames().stream()
+                                        .sorted(),
+                                Stream.of(name))
+                        .map(objects::formatKey)
+                        .toList());
+    }
+
+    @Override
+    public void deleteObjects(Collection<ObjectName> names) throws IOException {
+        for (ObjectName name : names.stream()
+                .sorted(Comparator.comparing(candidate -> candidate.kind() != ObjectName.Kind.CHECKPOINT))
+                .toList()) {
+            objects.deleteObject(name);
+        }
+    }
+
+    @Override
+    public void discardCachedCopies(Collection<ObjectName> names) throws IOException {
+        for (ObjectName name : names) {
+            objects.discardCachedCopy(name);
+        }
+    }
+
+    @Override
+    public long verifyObject(ObjectName name) throws IOException {
+        try {
+            byte[] content = objects.readObject(name);
+            ObjectVerifier.verifyObject(objects.formatKey(name), MemorySegment.ofArray(content));
+            return content.length;
+        } catch (NoSuchFileException _) {
+            throw UnreadableFileException.createMissing(objects.formatKey(name));
+        }
+    }
+
+    @Override
+    public boolean repairObject(ObjectName name) throws IOException {
+        try {
+            verifyObject(name);
+            return true;
+        } catch (UnreadableFileException damage) {
+            try (Mapping copy = objects.openObject(name, mapping -> verifyCopy(name, mapping))) {
+                objects.restoreObject(name, copy.getSegment());
+                LOGGER.warn("Repaired an object from this node's copy: {}", damage.getMessage());
+                return true;
+            } catch (NoSuchFileException | UnreadableFileException _) {
+                return false;
+            }
+        }
+    }
+
+    private Mapping verifyCopy(ObjectName name, Mapping mapping) {
+        ObjectVerifier.verifyObject(objects.formatKey(name), mapping.getSegment());
+        return mapping;
+    }
+}

@@ -1,0 +1,22 @@
+package io.livemirror.storage.object;
+
+import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.file.DataFile;
+import java.lang.foreign.MemorySegment;
+
+/** Checks all checksums of a source's object. */
+public final class ObjectVerifier {
+    private ObjectVerifier() {}
+
+    /** Throws {@link UnreadableFileException} unless {@code content} is a valid object of the kind that {@code key} names. */
+    public static void verifyObject(String key, MemorySegment content) throws UnreadableFileException {
+        ObjectName name = ObjectName.parseName(key.substring(key.lastIndexOf('/') + 1));
+        if (name == null) {
+            throw new IllegalArgumentException("key=%s is not the key of a source's object".formatted(key));
+        }
+        switch (name.kind()) {
+            case FLUSH, REWRITE -> DataFile.open(content, key).verifyChecksums();
+            case INDEX, DELETIONS, CHECKPOINT, POSITION -> Envelope.readPayload(content, key);
+        }
+    }
+}
