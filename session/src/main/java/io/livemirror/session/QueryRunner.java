@@ -188,7 +188,7 @@ final class QueryRunner {
                 state.transaction.getCommittedCatalog().tables().get(table.id());
         return definitions.changesSources()
                 || committed == null
-                || !committed.schema().equals(table);
+                || committed.schema().version() != table.version();
     }
 
     private static List<TableSchema> listTables(Plan plan) {

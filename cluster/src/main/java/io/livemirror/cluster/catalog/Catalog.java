@@ -30,7 +30,8 @@ public record Catalog(
         SortedMap<Integer, SourceDefinition> sources,
         SortedMap<Integer, ViewDefinition> views,
         SortedMap<Integer, RoleDefinition> roles,
-        SortedMap<Integer, NodeDefinition> nodes) {
+        SortedMap<Integer, NodeDefinition> nodes,
+        BindingRegistry bindings) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
 
@@ -47,6 +48,7 @@ public record Catalog(
         views = copyMap(views);
         roles = copyMap(roles);
         nodes = copyMap(nodes);
+        bindings = Objects.requireNonNullElse(bindings, BindingRegistry.EMPTY);
     }
 
     /** Returns version 1 of a new cluster, with the default schema and an administrator that has no password. */
@@ -64,7 +66,8 @@ public record Catalog(
                 new TreeMap<>(),
                 new TreeMap<>(),
                 new TreeMap<>(Map.of(administrator.id(), administrator)),
-                new TreeMap<>());
+                new TreeMap<>(),
+                BindingRegistry.EMPTY);
     }
 
     /** Returns how many nodes should hold each source's log, if the cluster has that many. */

@@ -17,6 +17,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, RoleDefinition> roles;
     private final SortedMap<Integer, NodeDefinition> nodes;
     private ClusterIdentity identity;
+    private BindingRegistry bindings;
     private int nextId;
     private int servingReplicaCount;
 
@@ -29,6 +30,7 @@ public final class CatalogEditor {
         roles = new TreeMap<>(base.roles());
         nodes = new TreeMap<>(base.nodes());
         identity = base.identity();
+        bindings = base.bindings();
         nextId = base.nextId();
         servingReplicaCount = base.servingReplicaCount();
     }
@@ -62,6 +64,18 @@ public final class CatalogEditor {
 
     public void putTable(TableDefinition table) {
         tables.put(table.schema().id(), table);
+    }
+
+    public BindingRegistry getBindings() {
+        return bindings;
+    }
+
+    public void setBindings(BindingRegistry registry) {
+        bindings = registry;
+    }
+
+    public void putOrigin(int tableId, TableOrigin origin) {
+        bindings = bindings.withOrigin(tableId, origin);
     }
 
     public void putSource(SourceDefinition source) {
@@ -133,6 +147,7 @@ public final class CatalogEditor {
                 sources,
                 views,
                 roles,
-                nodes);
+                nodes,
+                bindings);
     }
 }

@@ -28,6 +28,10 @@ public record RoleDefinition(
         return new RoleDefinition(id, name, administrator, canLogin, verifier, settings, grants);
     }
 
+    public RoleDefinition withGrants(List<Grant> newGrants) {
+        return new RoleDefinition(id, name, administrator, canLogin, scramVerifier, settings, newGrants);
+    }
+
     public boolean canIngest(int sourceId) {
         return administrator
                 || grants.stream()

@@ -18,4 +18,8 @@ public record ViewDefinition(
         columnNames = List.copyOf(columnNames);
         referencedRelationIds = List.copyOf(referencedRelationIds);
     }
+
+    public ViewDefinition withReferencedRelationIds(List<Integer> relationIds) {
+        return new ViewDefinition(id, schemaName, name, columnNames, queryText, relationIds);
+    }
 }

@@ -180,6 +180,7 @@ final class GatewayQuery {
                 request.isAnalyzed());
         GatherExecution.Query query = null;
         if (snapshot != null) {
+            BindingChecker.checkScans(request, node.catalogs().getCatalog(), snapshot);
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
             ReplicaChooser replicas = new ReplicaChooser(node, snapshot.getTimestampMicros(), task);
             query = new GatherExecution.Query(

@@ -5,10 +5,12 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.cluster.query.QueryGateway;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.session.ConnectorContext;
+import io.livemirror.connector.postgres.session.MirrorReader;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceChecker;
@@ -35,27 +37,40 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
     private final int nodeId;
     private final CatalogService catalogs;
     private final IngestService log;
+    private final MirrorReader mirror;
     private final ObjectStore objectStore;
     private final Path spoolDirectory;
     private final Map<Integer, SourceFollower> followers = new ConcurrentHashMap<>();
     private boolean isClosed;
 
     private PostgresConnector(
-            int nodeId, CatalogService catalogs, IngestService log, ObjectStore objectStore, Path spoolDirectory) {
+            int nodeId,
+            CatalogService catalogs,
+            IngestService log,
+            QueryGateway queries,
+            ObjectStore objectStore,
+            Path spoolDirectory) {
         this.nodeId = nodeId;
         this.catalogs = catalogs;
         this.log = log;
+        mirror = new MirrorReader(queries, catalogs);
         this.objectStore = objectStore;
         this.spoolDirectory = spoolDirectory;
     }
 
     /** Starts to follow the catalog. {@code spoolDirectory} is emptied. */
     public static PostgresConnector start(
-            int nodeId, CatalogService catalogs, IngestService log, ObjectStore objectStore, Path spoolDirectory)
+            int nodeId,
+            CatalogService catalogs,
+            IngestService log,
+            QueryGateway queries,
+            ObjectStore objectStore,
+            Path spoolDirectory)
             throws IOException {
         IoUtil.delete(spoolDirectory.toFile(), true);
         Files.createDirectories(spoolDirectory);
-        PostgresConnector connector = new PostgresConnector(nodeId, catalogs, log, objectStore, spoolDirectory);
+        PostgresConnector connector =
+                new PostgresConnector(nodeId, catalogs, log, queries, objectStore, spoolDirectory);
         catalogs.addListener(connector::updateFollowers);
         return connector;
     }
@@ -179,6 +194,7 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
                 getSlot(source.id(), origin),
                 catalogs,
                 log,
+                mirror,
                 new MappingStore(objectStore, source.id()),
                 spoolDirectory);
     }

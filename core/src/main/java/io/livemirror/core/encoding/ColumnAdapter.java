@@ -50,6 +50,8 @@ public final class ColumnAdapter {
             return storedType.scale() == type.scale() && storedType.getPhysicalType() == type.getPhysicalType();
         }
         return (storedKind.isInteger() && kind.isInteger())
+                || (storedKind == TypeKind.TIMESTAMP && kind == TypeKind.TIMESTAMPTZ)
+                || (storedKind == TypeKind.TIMESTAMPTZ && kind == TypeKind.TIMESTAMP)
                 || (storedKind.isFloatingPoint() && kind.isFloatingPoint())
                 || (storedKind.isString() && kind.isString());
     }

@@ -44,11 +44,12 @@ final class DropStatements {
             collectDependentViews(catalog, drop.cascade(), objectIds, notices);
             objectIds.forEach(editor::removeObject);
             ReferenceSources.requireExistingSources(editor.getCatalog());
+            Exclusions.recordDrops(catalog, editor, objectIds);
             for (RoleDefinition role : editor.getCatalog().roles().values()) {
                 List<Grant> grants = role.grants().stream()
                         .filter(grant -> !objectIds.contains(grant.objectId()))
                         .toList();
-                editor.putRole(RoleStatements.replaceGrants(role, grants));
+                editor.putRole(role.withGrants(grants));
             }
             RoleStatements.requireAdministrator(editor.getCatalog());
         });

@@ -119,6 +119,6 @@ final class GrantStatement {
                 grants.add(changed);
             }
         }
-        return RoleStatements.replaceGrants(role, grants);
+        return role.withGrants(grants);
     }
 }

@@ -1,7 +1,6 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -83,17 +82,6 @@ final class RoleStatements {
                     settings,
                     role.grants()));
         });
-    }
-
-    static RoleDefinition replaceGrants(RoleDefinition role, List<Grant> grants) {
-        return new RoleDefinition(
-                role.id(),
-                role.name(),
-                role.administrator(),
-                role.canLogin(),
-                role.scramVerifier(),
-                role.settings(),
-                grants);
     }
 
     static void requireAdministrator(Catalog catalog) {

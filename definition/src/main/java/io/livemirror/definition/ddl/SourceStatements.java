@@ -1,10 +1,13 @@
 package io.livemirror.definition.ddl;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.source.CatalogBarrier;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -23,6 +26,7 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,7 +117,7 @@ public final class SourceStatements {
                         SqlState.DUPLICATE_OBJECT, "source", name, create.ifNotExists(), notices);
                 return;
             }
-            publishedTables.forEach(table -> addPublishedTable(editor, table, notices));
+            publishedTables.forEach(table -> addPublishedTable(editor, table, staged, notices));
             editor.createSource(name, staged, origin);
         });
     }
@@ -181,12 +185,19 @@ public final class SourceStatements {
     }
 
     static CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
-        return compileOriginEdit(
-                reload.name(),
-                (origin, catalog, _) ->
-                        origin.withReload(CatalogObjects.getTable(catalog, searchPath, reload.tableName())
-                                .schema()
-                                .id()));
+        return new CatalogChange("ALTER SOURCE", (editor, _) -> {
+            Catalog catalog = editor.getCatalog();
+            int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
+                    .schema()
+                    .id();
+            SourceDefinition source = getPostgresSource(catalog, reload.name());
+            editor.putSource(source.withPostgres(
+                    Objects.requireNonNull(source.postgres()).withReload(tableId)));
+            TableOrigin.Builder origin =
+                    new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
+            origin.awaitedSourceIds.remove(source.id());
+            editor.putOrigin(tableId, origin.build());
+        });
     }
 
     private static SourceDefinition getPostgresSource(Catalog catalog, String name) {
@@ -204,7 +215,7 @@ public final class SourceStatements {
     }
 
     /** Creates a table that a source publishes, and its schema. The ids in {@code published} are ignored. */
-    public static TableDefinition createPublishedTable(CatalogEditor editor, TableSchema published) {
+    public static TableDefinition createPublishedTable(CatalogEditor editor, TableSchema published, boolean isStaged) {
         if (CatalogObjects.hasRelation(editor.getCatalog(), published.schemaName(), published.name())) {
             throw new LivemirrorException(
                     SqlState.DUPLICATE_TABLE, "view " + published.formatName() + " already exists");
@@ -219,24 +230,46 @@ public final class SourceStatements {
                 .build();
         editor.addSchema(published.schemaName());
         editor.putTable(table);
+        TableOrigin.Builder origin = new TableOrigin.Builder(TableOrigin.EMPTY, editor.getCatalog());
+        origin.createdStaged = isStaged;
+        editor.putOrigin(table.schema().id(), origin.build());
         return table;
     }
 
-    private static void addPublishedTable(CatalogEditor editor, TableSchema published, Consumer<String> notices) {
+    private static void addPublishedTable(
+            CatalogEditor editor, TableSchema published, boolean isStaged, Consumer<String> notices) {
+        String name = BindingRegistry.formatName(published);
+        if (editor.getBindings().droppedTables().containsKey(name)) {
+            notices.accept("table " + published.formatName()
+                    + " was dropped and is not mirrored; run CREATE TABLE to mirror it again");
+            return;
+        }
         TableDefinition existing = editor.getCatalog().findTable(published.schemaName(), published.name());
         if (existing == null) {
-            notices.accept("created table "
-                    + createPublishedTable(editor, published).schema().formatName());
-        } else if (!Set.copyOf(listKeyColumnNames(existing.schema()))
-                .equals(Set.copyOf(listKeyColumnNames(published)))) {
+            // Otherwise the mirrored table has another name.
+            if (editor.getBindings()
+                    .findTableIds(name, editor.getCatalog().sources().keySet())
+                    .isEmpty()) {
+                notices.accept("created table "
+                        + createPublishedTable(editor, published, isStaged)
+                                .schema()
+                                .formatName());
+            }
+        } else if (!listVisibleKeyNames(existing.schema()).equals(listVisibleKeyNames(published))) {
             throw new LivemirrorException(
                     SqlState.INVALID_TABLE_DEFINITION,
                     "table %s has the primary key %s, but the source's is %s"
                             .formatted(
                                     published.formatName(),
-                                    listKeyColumnNames(existing.schema()),
-                                    listKeyColumnNames(published)));
+                                    listVisibleKeyNames(existing.schema()),
+                                    listVisibleKeyNames(published)));
         }
+    }
+
+    private static Set<String> listVisibleKeyNames(TableSchema table) {
+        Set<String> names = new LinkedHashSet<>(listKeyColumnNames(table));
+        names.remove(HiddenColumns.MEMBER_COLUMN_NAME);
+        return names;
     }
 
     private static List<String> listKeyColumnNames(TableSchema table) {

@@ -22,11 +22,11 @@ public final class TableEditor {
 
     private static final String SOURCE_COLUMN_NAME = "_source";
 
-    private final int tableId;
-    private final String schemaName;
     private final @Nullable TableSchema previousSchema;
     private final List<ColumnSchema> columns = new ArrayList<>();
     private final Map<String, Integer> formerColumnIds = new HashMap<>();
+    private int tableId;
+    private String schemaName;
     private String name;
     private List<Integer> keyColumnIds = List.of();
     private List<Integer> shardKeyColumnIds = List.of();
@@ -122,12 +122,14 @@ public final class TableEditor {
         widenColumn(columnName, type);
     }
 
+    public boolean canWidenColumn(String columnName, DataType type) {
+        ColumnSchema column = getColumn(columnName);
+        return !changesKeyEncoding(column, type) && TypeWidening.isWidening(column.type(), type);
+    }
+
     public void widenColumn(String columnName, DataType type) {
         ColumnSchema column = getColumn(columnName);
-        boolean changesKeyEncoding = keyColumnIds.contains(column.id())
-                && (type.getPhysicalType() != column.type().getPhysicalType()
-                        || type.getStoredType().scale()
-                                != column.type().getStoredType().scale());
+        boolean changesKeyEncoding = changesKeyEncoding(column, type);
         if (changesKeyEncoding || !TypeWidening.isWidening(column.type(), type)) {
             throw new LivemirrorException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -155,6 +157,29 @@ public final class TableEditor {
         name = newName;
     }
 
+    public void moveTable(String newSchemaName, String newName) {
+        CatalogObjects.requireUserSchemaName(newSchemaName);
+        schemaName = newSchemaName;
+        name = newName;
+    }
+
+    /** Makes this the definition of another table, which has no rows. The other redefinitions are valid only with it. */
+    public void redefineId(int newTableId) {
+        tableId = newTableId;
+    }
+
+    public void redefineKey(List<Integer> columnIds) {
+        keyColumnIds = List.copyOf(columnIds);
+        getColumns().stream()
+                .filter(column -> columnIds.contains(column.id()))
+                .forEach(column -> replaceColumn(column, column.name(), column.type(), false));
+    }
+
+    public void redefineType(String columnName, DataType type) {
+        ColumnSchema column = getColumn(columnName);
+        columns.set(columns.indexOf(column), new ColumnSchema(column.id(), columnName, type, column.nullable(), null));
+    }
+
     public void setShardKey(List<String> columnNames) {
         shardKeyColumnIds = resolveKey(columnNames);
     }
@@ -170,6 +195,13 @@ public final class TableEditor {
             schema = buildSchema(previousSchema.version() + 1);
         }
         return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName);
+    }
+
+    private boolean changesKeyEncoding(ColumnSchema column, DataType type) {
+        return keyColumnIds.contains(column.id())
+                && (type.getPhysicalType() != column.type().getPhysicalType()
+                        || type.getStoredType().scale()
+                                != column.type().getStoredType().scale());
     }
 
     private TableSchema buildSchema(int version) {

@@ -65,6 +65,7 @@ final class TableStatements {
                     TableEditor.createTable(editor.allocateId(), schemaName, name, columns, create.primaryKey());
             table.setShardKey(create.shardKey());
             editor.putTable(table.build());
+            Exclusions.resumeTable(editor, table.build().schema());
         });
     }
 
@@ -82,6 +83,9 @@ final class TableStatements {
                 applyAction(action, tableEditor, editor, notices);
             }
             editor.putTable(tableEditor.build());
+            Exclusions.recordColumnDrops(
+                    editor, table.schema(), tableEditor.build().schema());
+            Exclusions.resumeTable(editor, tableEditor.build().schema());
             ViewStatements.requireUnchangedViews(
                     before, editor.getCatalog(), table.schema().id());
         });

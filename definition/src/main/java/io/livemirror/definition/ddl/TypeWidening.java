@@ -8,13 +8,16 @@ import java.util.stream.Stream;
 public final class TypeWidening {
     private TypeWidening() {}
 
-    /** Returns whether every stored value of {@code from} is also a stored value of {@code to}. */
+    /** Returns whether every stored value of {@code from} is also a stored value of {@code to}. A timestamp counts as UTC. */
     public static boolean isWidening(DataType from, DataType to) {
         return containsValues(from.getStoredType(), to.getStoredType());
     }
 
     /** Returns false if a type is stored as text, and a cast from {@code from} to {@code to} can change or reject that. */
     static boolean keepsText(DataType from, DataType to) {
+        if (from.kind() == TypeKind.TIMESTAMP && to.kind() == TypeKind.TIMESTAMPTZ) {
+            return false; // The cast depends on the time zone.
+        }
         if (from.kind() == TypeKind.ARRAY && to.kind() == TypeKind.ARRAY && !from.equals(to)) {
             return from.scale() == to.scale()
                     && from.elementKind() != TypeKind.REAL
@@ -39,7 +42,9 @@ public final class TypeWidening {
                         && hasNumericRange(to, from.precision() - from.scale(), from.scale());
             case TEXT, VARCHAR ->
                 to.kind() == TypeKind.TEXT || (to.kind() == TypeKind.VARCHAR && hasPrecision(to, from));
-            case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> to.kind() == from.kind() && hasPrecision(to, from);
+            case TIMESTAMP ->
+                (to.kind() == TypeKind.TIMESTAMP || to.kind() == TypeKind.TIMESTAMPTZ) && hasPrecision(to, from);
+            case TIME, TIMESTAMPTZ, INTERVAL -> to.kind() == from.kind() && hasPrecision(to, from);
             default -> false;
         };
     }

@@ -1,7 +1,9 @@
 package io.livemirror.definition.relation;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
@@ -44,7 +46,13 @@ public final class MetadataCache {
         List<RelationMetadata> relations = new ArrayList<>();
         PgCatalog.RELATIONS.values().forEach(relation -> relations.add(relation.getMetadata()));
         SystemTables.RELATIONS.values().forEach(relation -> relations.add(relation.getMetadata()));
-        catalog.tables().values().forEach(table -> relations.add(describeTable(table.schema())));
+        List<SourceDefinition> activeSources = catalog.sources().values().stream()
+                .filter(source -> !source.staged())
+                .toList();
+        catalog.tables().values().stream()
+                .filter(table ->
+                        !catalog.bindings().getOrigin(table.schema().id()).isHiddenFrom(activeSources))
+                .forEach(table -> relations.add(describeTable(HiddenColumns.removeFrom(table.schema()))));
         catalog.views().values().forEach(view -> relations.add(describeView(catalog, view)));
         return new DatabaseMetadata(
                 Catalog.DEFAULT_NAME,

@@ -1,6 +1,7 @@
 package io.livemirror.definition.relation;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.sql.pgcatalog.PgCatalog;
@@ -69,7 +70,8 @@ public record SearchPath(List<String> schemaNames) {
         }
         TableDefinition table = catalog.findTable(schemaName, name);
         if (table != null) {
-            return new Relation.MirroredTable(table.schema(), table.shardKeyColumnIds(), table.referenceSourceName());
+            return new Relation.MirroredTable(
+                    HiddenColumns.removeFrom(table.schema()), table.shardKeyColumnIds(), table.referenceSourceName());
         }
         ViewDefinition view = catalog.findView(schemaName, name);
         return view == null ? null : new Relation.View(schemaName, name, view.columnNames(), view.queryText());

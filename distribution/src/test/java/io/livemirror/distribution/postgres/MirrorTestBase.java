@@ -19,6 +19,9 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Gives a test class a cluster and a PostgreSQL server, and each test an empty mirror and a new shard. */
 abstract class MirrorTestBase {
+    static final String TABLE_NAMES_QUERY =
+            "SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema', 'system')";
+
     static TestPostgres postgres;
     static TestCluster cluster;
 
@@ -29,7 +32,7 @@ abstract class MirrorTestBase {
     @BeforeAll
     static void startServers() throws IOException {
         postgres = new TestPostgres();
-        cluster = new TestCluster();
+        cluster = new TestCluster(Integer.getInteger("mirror.nodeCount", 3), "1g");
     }
 
     @AfterAll
@@ -47,7 +50,7 @@ abstract class MirrorTestBase {
         for (String name : cluster.queryRows("SELECT name FROM system.sources")) {
             cluster.execute("DROP SOURCE " + name);
         }
-        for (String name : cluster.queryRows("SELECT indrelid::regclass FROM pg_index")) {
+        for (String name : cluster.queryRows(TABLE_NAMES_QUERY)) {
             cluster.execute("DROP TABLE " + name + " CASCADE");
         }
     }

@@ -218,17 +218,24 @@ class SchemaChangeTest extends MirrorTestBase {
     }
 
     @Test
-    void incompatibleChangeFailsItsTableAloneUntilTheMirrorIsAltered() throws Exception {
-        shard.execute("CREATE TABLE other (id int PRIMARY KEY)");
-        waitUntilEqual(shard, "TABLE other");
-        shard.execute("ALTER TABLE item ALTER amount TYPE text; INSERT INTO other VALUES (1); " + TOUCH_ROW);
-        assertTableFails(shard, "item", "from type integer to text");
-        assertEqualNow(shard, "TABLE other");
-        cluster.execute("ALTER TABLE item DROP amount; ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
-        waitUntilEqual(shard, "SELECT id, amount FROM item");
+    void newTypeOrKeyReplacesTheMirroredTable() throws Exception {
+        shard.execute("ALTER TABLE item ALTER amount TYPE text");
+        assertEqualAfterLoad(shard, "SELECT max(amount) FROM item");
+        shard.execute(
+                "ALTER TABLE item DROP CONSTRAINT item_pkey, ADD PRIMARY KEY (id, code); INSERT INTO item VALUES (1, 'd')");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
 
+    @Test
+    void tableWithRowsOfAFinishedSourceIsNotReplaced() throws Exception {
+        Shard finished = createShard();
+        finished.execute(CREATE_TABLE);
+        cluster.execute(finished.formatCreateSource());
+        assertEqualAfterLoad(finished, "TABLE item");
+        cluster.execute("ALTER SOURCE %s FINISH".formatted(finished.name()));
         shard.execute("ALTER TABLE item DROP CONSTRAINT item_pkey, ADD PRIMARY KEY (id, code)");
-        assertTableFails(shard, "item", "is not the primary key");
+        assertTableFails(shard, "item", "drop the mirrored table and create it again");
+        assertEqualNow(finished, "TABLE item");
     }
 
     @Test

@@ -3,14 +3,15 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.source.Publication;
-import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Every value and every kind of change arrives exactly, by load and by stream. */
@@ -109,11 +110,13 @@ class ValueMirroringTest extends MirrorTestBase {
                 shard.execute("DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR %s WITH (%s)"
                         .formatted(tables, options));
                 try (SourceConnection connection = new SourceConnection(shard.connect())) {
-                    assertThat(Publication.read(connection, "mirror").tables())
+                    Publication publication = Publication.read(connection, "mirror");
+                    assertThat(Stream.concat(publication.tables().stream(), publication.partitions().stream())
+                                    .filter(table -> table.getStreamedOids().contains((long) table.oid())))
                             .as(tables + " " + options)
                             .extracting(table -> table.name() + "|"
-                                    + table.columns().stream()
-                                            .map(PublishedColumn::name)
+                                    + table.getStreamedShape().columns().stream()
+                                            .map(RowShape.Column::name)
                                             .collect(Collectors.joining(",", "{", "}")))
                             .containsExactlyInAnyOrderElementsOf(
                                     shard.queryRows("SELECT tablename, attnames FROM pg_publication_tables"));

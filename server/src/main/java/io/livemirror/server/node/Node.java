@@ -147,7 +147,7 @@ final class Node {
                 host.getWatermarks(),
                 host));
         PostgresConnector connector = addService(PostgresConnector.start(
-                config.node().id(), catalogs, host, objectStore, directory.resolve("load-spool")));
+                config.node().id(), catalogs, host, queries, objectStore, directory.resolve("load-spool")));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));

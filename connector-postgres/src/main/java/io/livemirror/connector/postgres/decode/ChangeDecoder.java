@@ -7,7 +7,7 @@ import io.livemirror.protocol.change.ChangeRow;
 import java.nio.ByteBuffer;
 
 /**
- * Adds one table's Insert, Update, Delete and Truncate messages to a batch
+ * Adds one table's Insert, Update and Delete messages to a batch
  * (https://www.postgresql.org/docs/current/protocol-logicalrep-message-formats.html).
  */
 public final class ChangeDecoder {
@@ -16,8 +16,23 @@ public final class ChangeDecoder {
     private final TextTuple newTuple;
     private final ChangeRow key;
     private final ChangeRow row;
+    private final RowConverter generatedConverter;
+    private final TextTuple generatedTuple;
+    private final int memberColumnIndex;
+    private final long memberKey;
 
-    public ChangeDecoder(RowConverter converter) {
+    /**
+     * Creates the decoder of one relation's changes to one mirrored table.
+     *
+     * @param generatedConverter converts a further tuple after each new row, if it has any columns
+     * @param memberColumnIndex the column that is set to {@code memberKey}, or -1
+     */
+    public ChangeDecoder(
+            RowConverter converter, RowConverter generatedConverter, int memberColumnIndex, long memberKey) {
+        this.generatedConverter = generatedConverter;
+        this.memberColumnIndex = memberColumnIndex;
+        this.memberKey = memberKey;
+        generatedTuple = generatedConverter.createTuple();
         this.converter = converter;
         oldTuple = converter.createTuple();
         newTuple = converter.createTuple();
@@ -27,30 +42,32 @@ public final class ChangeDecoder {
 
     /** {@code body} is the part of the message after the relation's OID. A change that throws adds nothing. */
     public void decodeChange(byte type, ByteBuffer body, ChangeBatchBuilder batch) {
-        if (type == 'T') {
-            batch.truncate(converter.getSchema());
-            return;
-        }
-        boolean hasOldTuple = body.get() != 'N';
+        boolean hasOldTuple = TextTuple.readChange(type, body, oldTuple, newTuple);
         if (hasOldTuple) {
-            oldTuple.readTupleData(body);
             converter.convertKey(oldTuple, key);
+            setMemberKey(key);
             if (type == 'D') {
                 batch.delete(key);
                 return;
             }
-            body.get();
-        }
-        newTuple.readTupleData(body);
-        if (hasOldTuple) {
-            newTuple.fillUnchanged(oldTuple);
         }
         converter.convertRow(newTuple, row);
+        setMemberKey(row);
+        if (generatedTuple.lengths.length > 0) {
+            generatedTuple.readTupleData(body);
+            generatedConverter.addColumns(generatedTuple, row);
+        }
         if (type == 'U') {
             batch.update(hasOldTuple ? key : row, row);
         } else {
             requireCompleteTuple();
             batch.insert(row);
+        }
+    }
+
+    private void setMemberKey(ChangeRow target) {
+        if (memberColumnIndex >= 0) {
+            target.setLong(memberColumnIndex, memberKey);
         }
     }
 

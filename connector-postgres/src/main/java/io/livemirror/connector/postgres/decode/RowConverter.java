@@ -63,10 +63,16 @@ public final class RowConverter {
 
     /** Sets {@code row}, which may then refer to the tuple's bytes. Unchanged values are omitted. */
     public void convertRow(TextTuple tuple, ChangeRow row) {
+        row.clear();
+        addColumns(tuple, row);
+    }
+
+    void addColumns(TextTuple tuple, ChangeRow row) {
         convertColumns(tuple, row, false);
     }
 
     void convertKey(TextTuple tuple, ChangeRow key) {
+        key.clear();
         convertColumns(tuple, key, true);
     }
 
@@ -83,7 +89,6 @@ public final class RowConverter {
     }
 
     private void convertColumns(TextTuple tuple, ChangeRow row, boolean onlyKey) {
-        row.clear();
         for (int index = 0; index < columnIndexes.length; index++) {
             int columnIndex = columnIndexes[index];
             if (columnIndex < 0 || (onlyKey && !isKey[index])) {

@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.decode;
 
-import io.livemirror.connector.postgres.source.PublishedColumn;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,12 +12,6 @@ public record RowShape(List<Column> columns) {
 
     /** A column's name and declared type. */
     public record Column(String name, int typeOid, int typeModifier) {}
-
-    public static RowShape fromColumns(List<PublishedColumn> columns) {
-        return new RowShape(columns.stream()
-                .map(column -> new Column(column.name(), column.typeOid(), column.typeModifier()))
-                .toList());
-    }
 
     /** Reads the part of a Relation message that follows the OID, and marks its replica identity in {@code identityColumns}. */
     public static RowShape readRelation(ByteBuffer message, BitSet identityColumns) {

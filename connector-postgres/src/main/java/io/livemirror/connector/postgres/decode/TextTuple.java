@@ -3,6 +3,9 @@ package io.livemirror.connector.postgres.decode;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** One row's values in PostgreSQL's text format, as slices of the message that carried them. Reusable. */
 public final class TextTuple {
@@ -22,6 +25,45 @@ public final class TextTuple {
         lengths = new int[columnCount];
     }
 
+    /** Reads the tuples of an Insert, Update or Delete message, and returns whether it has an old one. */
+    public static boolean readChange(byte type, ByteBuffer body, TextTuple oldTuple, TextTuple newTuple) {
+        if (body.get() == 'N') {
+            newTuple.readTupleData(body);
+            return false;
+        }
+        oldTuple.readTupleData(body);
+        if (type != 'D') {
+            body.get();
+            newTuple.readTupleData(body);
+            newTuple.fillUnchanged(oldTuple);
+        }
+        return true;
+    }
+
+    public boolean isUnchanged(int index) {
+        return lengths[index] == UNCHANGED;
+    }
+
+    /** Returns null for a NULL or an unchanged value. */
+    public @Nullable String findText(int index) {
+        return lengths[index] < 0 ? null : new String(data, starts[index], lengths[index], StandardCharsets.UTF_8);
+    }
+
+    /** Returns the remaining bytes of {@code message}, followed by this tuple as TupleData. */
+    public ByteBuffer appendTo(ByteBuffer message, BitSet unchangedIndexes) {
+        ByteBuffer result = ByteBuffer.allocate(
+                message.remaining() + Short.BYTES + data.length + lengths.length * (1 + Integer.BYTES));
+        result.put(message.duplicate()).putShort((short) lengths.length);
+        for (int index = 0; index < lengths.length; index++) {
+            if (lengths[index] >= 0) {
+                result.put((byte) 't').putInt(lengths[index]).put(data, starts[index], lengths[index]);
+            } else {
+                result.put((byte) (unchangedIndexes.get(index) ? 'u' : 'n'));
+            }
+        }
+        return result.flip();
+    }
+
     /** Reads pgoutput's TupleData. */
     void readTupleData(ByteBuffer message) {
         data = message.array();
@@ -39,7 +81,7 @@ public final class TextTuple {
     }
 
     /** Takes the unchanged values that {@code oldTuple}, of the same message, has: its key, or all under REPLICA IDENTITY FULL. */
-    void fillUnchanged(TextTuple oldTuple) {
+    private void fillUnchanged(TextTuple oldTuple) {
         for (int index = 0; index < lengths.length; index++) {
             if (lengths[index] == UNCHANGED && oldTuple.lengths[index] >= 0) {
                 starts[index] = oldTuple.starts[index];

@@ -7,18 +7,25 @@ import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How one source's published table maps to a mirrored table.
  *
  * @param source the table as it was last read from the source's catalog
- * @param tableId 0 if no mirrored table could be created
- * @param columnIds the mirrored column for each {@code attnum}; one that the mirrored table has lost is not mirrored
+ * @param tableId 0 if there is no mirrored table
+ * @param columnIds the mirrored column for each {@code attnum}; one that the mirrored table lacks is not mirrored
  * @param layouts the shapes that the stream can still carry, oldest first; it can be behind the catalog
  * @param reloadCount the number of RELOAD TABLE statements that have been acted on
  * @param isLoaded whether the mirrored rows are complete
  * @param problem why the table cannot be loaded until a definition changes, or null
+ * @param staleColumnIds the mirrored columns that this source does not fill, but in which its rows can have old values
+ * @param purges the removals of partitions that the stream has not passed yet
+ * @param wasMember whether it was detached from a mirrored table, so that it is expected to disappear
  */
 public record TableMapping(
         PublishedTable source,
@@ -27,14 +34,36 @@ public record TableMapping(
         List<Layout> layouts,
         int reloadCount,
         boolean isLoaded,
-        @Nullable String problem) {
-    /** A shape, and the {@code attnum} of each of its columns. */
+        @Nullable String problem,
+        Set<Integer> staleColumnIds,
+        List<Purge> purges,
+        boolean wasMember) {
+    /** A shape, and the table's {@code attnum} for each of its columns, or 0 for one that only a child has. */
     public record Layout(RowShape shape, List<Integer> columnNumbers) {
-        static Layout fromTable(PublishedTable table) {
-            return new Layout(
-                    RowShape.fromColumns(table.columns()),
-                    table.columns().stream().map(PublishedColumn::number).toList());
+        /** Returns the layouts that the stream carries under the definition {@code table}. */
+        static List<Layout> listCurrent(PublishedTable table) {
+            Map<String, Integer> numbers =
+                    table.columns().stream().collect(Collectors.toMap(PublishedColumn::name, PublishedColumn::number));
+            return Stream.concat(Stream.of(table.getStreamedShape()), table.hierarchy().shapes().stream())
+                    .distinct()
+                    .map(shape -> new Layout(
+                            shape,
+                            shape.columns().stream()
+                                    .map(column -> numbers.getOrDefault(column.name(), 0))
+                                    .toList()))
+                    .toList();
         }
+    }
+
+    public TableMapping {
+        // Versions 1 and 2 of the stored state have neither.
+        staleColumnIds = Objects.requireNonNullElse(staleColumnIds, Set.of());
+        purges = Objects.requireNonNullElse(purges, List.of());
+    }
+
+    /** Returns the mapping of a table that is not mirrored, because of {@code problem} or because it was dropped. */
+    static TableMapping createUnmirrored(PublishedTable table, @Nullable String problem) {
+        return new TableMapping(table, 0, Map.of(), List.of(), 0, false, problem, Set.of(), List.of(), false);
     }
 
     public TableMapping withLoaded(boolean loaded) {
@@ -43,28 +72,76 @@ public record TableMapping(
                 source,
                 tableId,
                 columnIds,
-                loaded ? layouts : List.of(layouts.getLast()),
+                loaded ? layouts : Layout.listCurrent(source),
                 reloadCount,
                 loaded,
-                problem);
+                problem,
+                staleColumnIds,
+                loaded ? purges : List.of(),
+                wasMember);
     }
 
-    public TableMapping withProblem(String message) {
-        return new TableMapping(source, tableId, columnIds, layouts, reloadCount, false, message);
+    TableMapping withProblem(int mirroredId, String message) {
+        return new TableMapping(
+                source,
+                mirroredId,
+                columnIds,
+                Layout.listCurrent(source),
+                reloadCount,
+                false,
+                message,
+                staleColumnIds,
+                List.of(),
+                wasMember);
+    }
+
+    public TableMapping withPurges(List<Purge> pending) {
+        return new TableMapping(
+                source,
+                tableId,
+                columnIds,
+                layouts,
+                reloadCount,
+                isLoaded,
+                problem,
+                staleColumnIds,
+                pending,
+                wasMember);
     }
 
     /** Returns null if no known definition of the table has {@code shape}. */
-    public @Nullable RowConverter findConverter(RowShape shape, TableSchema schema) {
-        for (Layout layout : layouts) {
-            if (layout.shape.equals(shape)) {
-                return new RowConverter(
-                        shape,
-                        layout.columnNumbers.stream()
-                                .mapToInt(number -> columnIds.getOrDefault(number, 0))
-                                .toArray(),
-                        schema);
-            }
-        }
-        return null;
+    public @Nullable Layout findLayout(RowShape shape) {
+        return layouts.stream()
+                .filter(layout -> layout.shape.equals(shape))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the mirrored column that the source's column {@code number} fills, or 0. */
+    public int findFilledColumnId(int number) {
+        int columnId = columnIds.getOrDefault(number, 0);
+        return staleColumnIds.contains(columnId) ? 0 : columnId;
+    }
+
+    public RowConverter createConverter(Layout layout, TableSchema schema) {
+        return new RowConverter(
+                layout.shape,
+                layout.columnNumbers.stream().mapToInt(this::findFilledColumnId).toArray(),
+                schema);
+    }
+
+    public RowConverter createConverter(List<PublishedColumn> columns, TableSchema schema) {
+        return createConverter(
+                new Layout(
+                        PublishedColumn.createShape(columns),
+                        columns.stream().map(PublishedColumn::number).toList()),
+                schema);
+    }
+
+    /** Returns the source's columns that fill a column of {@code schema}. The others are never read from the source. */
+    public List<PublishedColumn> listFilledColumns(TableSchema schema) {
+        return Stream.concat(source.columns().stream(), Stream.of(PublishedColumn.TABLE_OID))
+                .filter(column -> schema.findColumnIndex(findFilledColumnId(column.number())) >= 0)
+                .toList();
     }
 }

@@ -1,269 +1,353 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.connector.postgres.schema.PublicationReconciler.Input;
+import io.livemirror.connector.postgres.schema.PublicationReconciler.Result;
 import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
-import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.TextFormat;
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.definition.ddl.SourceStatements;
-import io.livemirror.definition.ddl.TableEditor;
 import io.livemirror.definition.ddl.TypeWidening;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a published table with its previous description and with the mirrored table, alters the mirrored table to
- * follow, and decides whether this source's rows are still right. The first shard that migrates changes the mirrored table;
- * the others find the change already made. Whatever it cannot prove to keep the rows right causes a reload.
+ * Alters a mirrored table to follow one source's table, records the source's binding, and decides whether its rows are
+ * still right. A type or a key that stored rows cannot follow replaces the mirrored table once it suits all shards.
  */
-public final class TableReconciler {
-    private static final int MAX_LAYOUT_COUNT = 16;
+final class TableReconciler {
+    private static final int MAX_OLD_LAYOUT_COUNT = 16;
 
-    /** The new mapping, and why the rows must be loaded again, or null if they need not be. */
-    public record Result(TableMapping mapping, @Nullable String reloadCause) {}
-
+    private final Input input;
+    private final CatalogEditor catalog;
     private final PublishedTable table;
-    private final TableEditor editor;
-    private final Map<Integer, PublishedColumn> previousColumns = new HashMap<>();
-    private final Map<Integer, Integer> columnIds = new HashMap<>();
-    private @Nullable String reloadCause;
+    private final MirroredTable mirrored;
+    private int tableId;
+    private Set<Integer> keyColumnIds;
+    private List<TableBinding> activeBindings = List.of();
+    private boolean isReplaced;
 
-    private TableReconciler(PublishedTable table, TableDefinition mirrored) {
+    TableReconciler(Input input, CatalogEditor catalog, int tableId, PublishedTable table) {
+        this.input = input;
+        this.catalog = catalog;
+        this.tableId = tableId;
         this.table = table;
-        this.editor = TableEditor.alterTable(mirrored);
+        mirrored = new MirroredTable(catalog.getCatalog(), tableId, input.sourceId());
+        keyColumnIds = Set.copyOf(mirrored.definition.schema().keyColumnIds());
     }
 
-    /**
-     * Returns null if the user has dropped the mirrored table, which stops its mirroring.
-     *
-     * @param reloadCounts gives the number of RELOAD TABLE statements so far for a mirrored table's id
-     * @param emptyPartitionOids the new partitions that have no rows
-     */
-    public static @Nullable Result reconcileTable(
-            @Nullable TableMapping previous,
-            PublishedTable table,
-            CatalogEditor catalog,
-            IntUnaryOperator reloadCounts,
-            Set<Long> emptyPartitionOids) {
-        TableDefinition mirrored =
-                previous == null ? null : catalog.getCatalog().tables().get(previous.tableId());
-        if (mirrored == null) {
-            mirrored = catalog.getCatalog().findTable(table.schemaName(), table.name());
-            if (mirrored == null && previous != null && previous.tableId() != 0) {
-                return null;
-            }
-        }
+    /** {@code sameRelation} is the source's previous mapping with the table's OID. */
+    Result reconcileTable(@Nullable TableMapping sameRelation, boolean wasMember) {
+        // A table that replaces another has the same column ids.
+        boolean isContinued = sameRelation != null
+                && (sameRelation.tableId() == tableId
+                        || (sameRelation.source().formatName().equals(mirrored.oldBinding.name())
+                                && sameRelation.source().columns().stream()
+                                        .allMatch(column -> mirrored.oldBinding.findColumnId(column.name())
+                                                == sameRelation.columnIds().getOrDefault(column.number(), 0))));
+        TableMapping previous = isContinued ? sameRelation : null;
         try {
-            if (table.keyProblem() != null) {
-                throw new LivemirrorException(SqlState.INVALID_TABLE_DEFINITION, "it " + table.keyProblem());
-            }
-            if (mirrored == null) {
-                mirrored = SourceStatements.createPublishedTable(catalog, table.createSchema());
-            }
-            int reloadCount = reloadCounts.applyAsInt(mirrored.schema().id());
-            boolean isContinued = previous != null
-                    && previous.tableId() == mirrored.schema().id()
-                    && previous.reloadCount() == reloadCount
-                    && previous.source().oid() == table.oid();
-            TableReconciler reconciler = new TableReconciler(table, mirrored);
-            Result result = reconciler.mapTable(isContinued ? previous : null, reloadCount, emptyPartitionOids);
-            catalog.putTable(reconciler.editor.build());
-            return result;
+            return mapTable(previous, wasMember);
         } catch (LivemirrorException exception) {
-            int tableId = mirrored == null ? 0 : mirrored.schema().id();
-            // The previous columns are kept, so that a rename or a drop is still recognized once the problem is fixed.
-            boolean keepsColumns = previous != null
-                    && previous.tableId() == tableId
-                    && previous.reloadCount() == reloadCounts.applyAsInt(tableId);
-            TableMapping base = keepsColumns && previous != null
-                    ? previous
-                    : new TableMapping(
-                            table,
-                            tableId,
-                            Map.of(),
-                            List.of(Layout.fromTable(table)),
-                            reloadCounts.applyAsInt(tableId),
-                            false,
-                            null);
-            return new Result(base.withProblem(exception.getMessage()), exception.getMessage());
+            return recordProblem(previous, exception.getMessage());
         }
     }
 
-    private Result mapTable(@Nullable TableMapping previous, int reloadCount, Set<Long> emptyPartitionOids) {
-        List<Layout> layouts = new ArrayList<>();
-        if (previous == null) {
-            reloadCause = "it is new, was replaced, or RELOAD TABLE was run";
-        } else {
-            previous.source().columns().forEach(column -> previousColumns.put(column.number(), column));
-            compareSources(previous.source(), emptyPartitionOids);
-            followDrops(previous);
-            layouts.addAll(previous.layouts());
+    private Result mapTable(@Nullable TableMapping previous, boolean wasMember) {
+        if (!catalog.getBindings().origins().containsKey(tableId)) {
+            excludeFormerColumns();
         }
+        boolean isUnseen = Objects.equals(mirrored.origin.validFromMicros.get(input.sourceId()), TableOrigin.UNSEEN);
+        ColumnMatcher matcher = new ColumnMatcher(mirrored, table, previous);
+        Map<Integer, Integer> columnIds = matcher.matchColumns();
+        putBinding(columnIds, Map.of(), null);
+        activeBindings = mirrored.listActiveBindings();
+        String problem = table.keyProblem() != null ? "it " + table.keyProblem() : followKey(columnIds);
+        Map<Integer, String> typeProblems = new HashMap<>();
         for (PublishedColumn column : table.columns()) {
-            mapColumn(column, previous == null ? null : previous.columnIds().get(column.number()));
-        }
-        TableSchema schema = getSchema();
-        validateMapping(schema);
-        addLayout(layouts);
-        boolean isLoaded = previous != null && previous.isLoaded() && reloadCause == null;
-        TableMapping mapping = new TableMapping(table, schema.id(), columnIds, layouts, reloadCount, true, null);
-        return new Result(mapping.withLoaded(isLoaded), reloadCause);
-    }
-
-    /** Looks for the DDL that changes rows without sending them. */
-    private void compareSources(PublishedTable previous, Set<Long> emptyPartitionOids) {
-        if (!previous.membership().equals(table.membership())) {
-            reloadCause = "its publication changed";
-        }
-        table.versions().forEach((name, version) -> {
-            if (!previous.versions().getOrDefault(name, version).equals(version)) {
-                reloadCause = "DDL replaced its " + name + ", so the stream may have omitted changes";
+            ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
+            String typeProblem = target == null ? null : followType(column, target);
+            if (target != null && typeProblem == null && mirrored.isAlterable()) {
+                typeProblem = mergeTextTypes(target.id());
             }
-        });
-        boolean hasAlteredColumn = false;
-        for (PublishedColumn column : table.columns()) {
-            PublishedColumn old = previousColumns.get(column.number());
-            hasAlteredColumn |= old == null || !old.rowVersion().equals(column.rowVersion());
-            if (old != null && !new HashSet<>(column.enumLabels()).containsAll(old.enumLabels())) {
-                reloadCause = "an enum value of column \"" + column.name() + "\" was renamed";
-            } else if (old != null && !TypeWidening.isWidening(old.type(), column.type())) {
-                reloadCause = "the type of column \"" + column.name() + "\" changed";
+            if (target != null && typeProblem != null) {
+                typeProblems.put(target.id(), typeProblem);
+                if (problem == null && (keyColumnIds.contains(target.id()) || !mirrored.isAlterable())) {
+                    problem = "column \"" + column.name() + "\" " + typeProblem;
+                }
             }
         }
-        Map<Long, Long> fileNodes = new HashMap<>(table.fileNodes());
-        fileNodes.keySet().removeAll(emptyPartitionOids);
-        // Otherwise a plain table's new file comes from TRUNCATE, which is sent, or VACUUM FULL.
-        if (!fileNodes.equals(previous.fileNodes())
-                && (hasAlteredColumn || table.isPartitioned() || table.hasUnexplainedFile())) {
-            reloadCause = table.isPartitioned() ? "its partitions changed" : "it was rewritten";
-        }
-    }
-
-    private void followDrops(TableMapping previous) {
-        previous.columnIds().forEach((number, columnId) -> {
-            ColumnSchema mirrored = findColumn(columnId);
-            if (mirrored != null && table.columns().stream().noneMatch(column -> column.number() == number)) {
-                editor.dropColumn(mirrored.name());
-            }
-        });
-    }
-
-    private void mapColumn(PublishedColumn column, @Nullable Integer previousId) {
-        PublishedColumn old = previousColumns.get(column.number());
-        ColumnSchema mirrored = previousId == null ? null : findColumn(previousId);
-        ColumnSchema namesake = findColumn(column.name());
-        boolean isRenamed = old != null && !old.name().equals(column.name());
-        if (mirrored != null && isRenamed && namesake == null) {
-            editor.renameColumn(mirrored.name(), column.name());
-        } else if (namesake != null && !namesake.equals(mirrored) && (mirrored == null || isRenamed)) {
-            // Stored rows show the mirrored column's default, which is right only if the source's rows have that value.
-            if (old != null || !Objects.equals(namesake.defaultText(), formatMissingValue(column, namesake.type()))) {
-                reloadCause = "its rows have other values than the mirrored column \"" + column.name() + "\"";
-            }
-            mirrored = namesake;
-        } else if (previousId == null) {
-            editor.addColumn(
-                    new ColumnSchema(0, column.name(), column.type(), true, formatMissingValue(column, column.type())));
-            mirrored = findColumn(column.name());
-        }
-        int columnId = mirrored == null ? Objects.requireNonNull(previousId) : mirrored.id();
-        columnIds.put(column.number(), columnId);
-        mirrored = findColumn(columnId);
-        if (mirrored != null && !TypeWidening.isWidening(column.type(), mirrored.type())) {
-            editor.widenColumn(mirrored.name(), column.type());
-        }
-        mirrored = findColumn(columnId);
-        if (mirrored != null) {
-            boolean isChanged = old == null || !old.type().equals(column.type());
-            editor.widenColumn(
-                    mirrored.name(),
-                    ColumnTypeMerger.mergeTypes(
-                            mirrored.type(),
-                            isChanged
-                                    ? List.of(column.type())
-                                    : mirrored.type().kind() == TypeKind.OPAQUE
-                                            ? List.of()
-                                            : List.of(mirrored.type(), column.type())));
-        }
-    }
-
-    private void validateMapping(TableSchema schema) {
-        if (Set.copyOf(columnIds.values()).size() < columnIds.size()) {
-            throw new LivemirrorException(
-                    SqlState.DUPLICATE_COLUMN,
-                    "two of its columns correspond to one mirrored column; run RELOAD TABLE");
-        }
-        List<Integer> keyIds = table.columns().stream()
-                .filter(column -> table.keyNames().contains(column.name()))
-                .map(column -> Objects.requireNonNull(columnIds.get(column.number())))
-                .toList();
-        if (!Set.copyOf(keyIds).equals(Set.copyOf(schema.keyColumnIds()))) {
-            throw new LivemirrorException(
-                    SqlState.INVALID_TABLE_DEFINITION,
-                    "its key " + table.keyNames() + " is not the primary key of the mirrored table");
-        }
+        TableBinding binding = putBinding(columnIds, typeProblems, problem);
+        mirrored.updateVisibleColumns(keyColumnIds);
+        followName();
         // The source enforces NOT NULL. Here it would reject the whole source's batches during a migration.
-        for (ColumnSchema column : schema.columns()) {
-            if (!column.nullable() && !keyIds.contains(column.id())) {
-                editor.dropNotNull(column.name());
+        for (ColumnSchema column : mirrored.editor.getColumns()) {
+            if (!column.nullable() && !keyColumnIds.contains(column.id())) {
+                mirrored.editor.dropNotNull(column.name());
+            }
+        }
+        if (mirrored.findMemberColumnId() != 0) {
+            columnIds.put(PublishedColumn.TABLE_OID.number(), mirrored.findMemberColumnId());
+        }
+
+        int reloadCount = input.reloadCounts().applyAsInt(tableId);
+        List<Layout> layouts = new ArrayList<>(Layout.listCurrent(table));
+        Set<Integer> staleColumnIds = new HashSet<>();
+        List<Purge> purges = List.of();
+        String reloadCause = "it is new, was replaced, or RELOAD TABLE was run";
+        if (previous != null
+                && previous.tableId() == tableId
+                && previous.reloadCount() == reloadCount
+                && !isReplaced
+                && !isUnseen) {
+            ChangeClassifier classifier = new ChangeClassifier(previous, table, input.sizes());
+            reloadCause = classifier.findReloadCause();
+            for (PublishedColumn column : table.columns()) {
+                ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
+                if (reloadCause == null && target != null && !typeProblems.containsKey(target.id())) {
+                    reloadCause = matcher.findReloadCause(column, target);
+                }
+            }
+            reloadCause = reloadCause == null ? addOldLayouts(layouts, previous) : reloadCause;
+            purges = classifier.listPurges();
+            staleColumnIds.addAll(previous.staleColumnIds());
+            staleColumnIds.addAll(previous.columnIds().values());
+            staleColumnIds.removeIf(
+                    columnId -> columnIds.containsValue(columnId) || mirrored.findColumn(columnId) == null);
+        }
+        staleColumnIds.addAll(typeProblems.keySet());
+        boolean isLoaded = previous != null && previous.isLoaded() && reloadCause == null && problem == null;
+        storeTable(isUnseen || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
+        TableMapping mapping = new TableMapping(
+                table, tableId, columnIds, layouts, reloadCount, true, problem, staleColumnIds, purges, wasMember);
+        return new Result(
+                mapping.withLoaded(isLoaded),
+                reloadCause == null && !isLoaded && !purges.isEmpty()
+                        ? "it lost a partition during its load"
+                        : reloadCause);
+    }
+
+    /** Earlier releases recorded only the former names of dropped columns. */
+    private void excludeFormerColumns() {
+        for (PublishedColumn column : table.columns()) {
+            Integer formerId = mirrored.definition.formerColumnIds().get(column.name());
+            if (formerId != null
+                    && mirrored.findColumn(formerId) == null
+                    && !mirrored.editor.hasColumn(column.name())) {
+                mirrored.origin.excludedColumnNames.add(column.name());
             }
         }
     }
 
-    private void addLayout(List<Layout> layouts) {
-        Layout current = Layout.fromTable(table);
-        layouts.remove(current);
-        if (layouts.stream().anyMatch(layout -> layout.shape().equals(current.shape()))) {
-            reloadCause = "a column was replaced by one of the same name, so the stream does not tell them apart";
+    private TableBinding putBinding(
+            Map<Integer, Integer> columnIds, Map<Integer, String> typeProblems, @Nullable String problem) {
+        List<TableBinding.Column> columns = new ArrayList<>();
+        for (PublishedColumn column : table.columns()) {
+            int columnId = columnIds.getOrDefault(column.number(), 0);
+            columns.add(new TableBinding.Column(column.name(), column.type(), columnId, typeProblems.get(columnId)));
         }
-        layouts.add(current);
-        if (layouts.size() > MAX_LAYOUT_COUNT) {
-            layouts.removeFirst();
+        for (String name : table.unpublishedNames()) {
+            columns.add(new TableBinding.Column(
+                    name, DataType.TEXT, 0, "is not published; publish it, or drop the mirrored column"));
+        }
+        columns.sort(Comparator.comparing(TableBinding.Column::name));
+        Set<Integer> releasedIds = new HashSet<>(mirrored.oldBinding.releasedColumnIds());
+        mirrored.oldBinding.columns().forEach(column -> releasedIds.add(column.columnId()));
+        releasedIds.removeAll(Set.copyOf(columnIds.values()));
+        TableBinding binding = new TableBinding(
+                table.formatName(),
+                columns,
+                table.keyProblem() == null ? Set.copyOf(listKeyIds(columnIds)) : Set.of(),
+                releasedIds,
+                problem);
+        mirrored.origin.bindings.put(input.sourceId(), binding);
+        return binding;
+    }
+
+    private List<Integer> listKeyIds(Map<Integer, Integer> columnIds) {
+        return table.listKeyColumns().stream()
+                .map(column -> columnIds.getOrDefault(column.number(), 0))
+                .toList();
+    }
+
+    /** Returns why the mirrored table cannot have the source's key, or null if it has. */
+    private @Nullable String followKey(Map<Integer, Integer> columnIds) {
+        List<Integer> keyIds = new ArrayList<>(listKeyIds(columnIds));
+        Set<Integer> ownKey = Set.copyOf(keyIds);
+        if (ownKey.contains(0)) {
+            return "its key " + table.keyNames()
+                    + " has a column that was dropped from the mirrored table; add that column again";
+        }
+        boolean lacksMemberColumn = table.hierarchy().hasMemberKeys() && mirrored.findMemberColumnId() == 0;
+        if (mirrored.findMemberColumnId() != 0) {
+            keyIds.add(mirrored.findMemberColumnId());
+        }
+        if (!lacksMemberColumn && keyColumnIds.equals(Set.copyOf(keyIds))) {
+            return null;
+        }
+        String remedy = tryReplacement(activeBindings.stream()
+                .allMatch(binding -> binding.keyColumnIds().isEmpty()
+                        || binding.keyColumnIds().equals(ownKey)));
+        if (remedy != null) {
+            return "its key %s%s is not the primary key of the mirrored table; %s"
+                    .formatted(
+                            table.keyNames(),
+                            lacksMemberColumn ? ", which is unique only within each child table," : "",
+                            remedy);
+        }
+        if (lacksMemberColumn) {
+            mirrored.editor.addColumn(
+                    new ColumnSchema(0, HiddenColumns.MEMBER_COLUMN_NAME, DataType.BIGINT, true, null));
+            keyIds.add(mirrored.findMemberColumnId());
+        }
+        mirrored.editor.redefineKey(keyIds);
+        keyColumnIds = Set.copyOf(keyIds);
+        return null;
+    }
+
+    /** Returns why {@code target} cannot hold the values of {@code column}, or null if it can. */
+    private @Nullable String followType(PublishedColumn column, ColumnSchema target) {
+        DataType type = column.type();
+        TableBinding.Column old = mirrored.oldBinding.findColumn(target.id());
+        boolean fits = TypeWidening.isWidening(type, target.type());
+        // A column that the sources have narrowed must follow if the wider type would print other values.
+        boolean isNarrowed = !mirrored.oldBinding.columns().isEmpty()
+                && (old == null || !old.type().equals(type))
+                && !hasSameText(type, target.type());
+        if (fits && !isNarrowed) {
+            return null;
+        }
+        if (!fits && mirrored.isAlterable() && mirrored.editor.canWidenColumn(target.name(), type)) {
+            mirrored.editor.widenColumn(target.name(), type);
+            return null;
+        }
+        List<DataType> types = listActiveTypes(target.id());
+        Optional<DataType> commonType = types.stream()
+                .filter(candidate -> types.stream().allMatch(other -> TypeWidening.isWidening(other, candidate)))
+                .filter(candidate -> !fits || !hasSameText(candidate, target.type()))
+                .findFirst();
+        String remedy = tryReplacement(commonType.isPresent());
+        if (remedy == null) {
+            mirrored.editor.redefineType(target.name(), commonType.orElseThrow());
+        }
+        return remedy == null || fits
+                ? null
+                : "has type %s, but the mirrored column has type %s; %s"
+                        .formatted(type.formatName(), target.type().formatName(), remedy);
+    }
+
+    /** Gives a column that is stored as text the meaning that it has on all sources. Returns why there is none, or null. */
+    private @Nullable String mergeTextTypes(int columnId) {
+        ColumnSchema column = Objects.requireNonNull(mirrored.findColumn(columnId));
+        try {
+            DataType type = ColumnTypeMerger.mergeTypes(column.type(), listActiveTypes(columnId));
+            if (!type.equals(column.type())) {
+                mirrored.editor.widenColumn(column.name(), type);
+            }
+            return null;
+        } catch (LivemirrorException exception) {
+            return "cannot be merged: " + exception.getMessage();
         }
     }
 
-    /** Returns the value in the text that a mirrored column of {@code type} stores as its default. */
-    private static @Nullable String formatMissingValue(PublishedColumn column, DataType type) {
-        if (column.missingValue() == null
-                || type.getStoredType().kind() == TypeKind.TEXT
-                || !TypeWidening.isWidening(column.type(), type)) {
-            return column.missingValue();
+    private List<DataType> listActiveTypes(int columnId) {
+        return MirroredTable.listBoundColumns(activeBindings, columnId).stream()
+                .map(TableBinding.Column::type)
+                .toList();
+    }
+
+    private static boolean hasSameText(DataType narrow, DataType wide) {
+        return TypeWidening.isWidening(wide, narrow)
+                || wide.kind().isInteger()
+                || wide.kind().isString()
+                || (narrow.kind() == wide.kind() && narrow.scale() == wide.scale());
+    }
+
+    /** Decides to replace the mirrored table, which all sources then load. Returns the remedy if that is not possible. */
+    private @Nullable String tryReplacement(boolean suitsAllSources) {
+        if (!mirrored.isAlterable()) {
+            return "a staged source does not alter a mirrored table, so give it the definition of the active sources, or migrate them";
+        } else if (input.hasIrreplaceableRows().test(tableId)) {
+            return "a source that is finished or not FROM POSTGRES may have rows of it, so drop the mirrored table and create it again";
+        } else if (!suitsAllSources) {
+            return "run the same migration on the other sources";
         }
-        DataType inputType = column.type().equals(DataType.REAL) ? DataType.REAL : type;
-        return TextFormat.formatObject(
-                type, TextFormat.parseObject(inputType, column.missingValue(), ZoneOffset.UTC), ZoneOffset.UTC);
+        isReplaced = true;
+        return null;
     }
 
-    private TableSchema getSchema() {
-        return editor.build().schema();
+    private void followName() {
+        if (mirrored.isAlterable()
+                && !mirrored.oldBinding.name().equals(table.formatName())
+                && mirrored.oldBinding.name().equals(BindingRegistry.formatName(mirrored.definition.schema()))) {
+            Catalog current = catalog.getCatalog();
+            if (current.findTable(table.schemaName(), table.name()) == null
+                    && current.findView(table.schemaName(), table.name()) == null) {
+                mirrored.editor.moveTable(table.schemaName(), table.name());
+                catalog.addSchema(table.schemaName());
+            }
+        }
     }
 
-    private @Nullable ColumnSchema findColumn(int columnId) {
-        return editor.getColumns().stream()
-                .filter(column -> column.id() == columnId)
-                .findFirst()
-                .orElse(null);
+    /** Adds the earlier layouts before the current {@code layouts}, and returns why they conflict, or null. */
+    private static @Nullable String addOldLayouts(List<Layout> layouts, TableMapping previous) {
+        List<Layout> oldLayouts = previous.layouts().stream()
+                .filter(layout -> !layouts.contains(layout))
+                .toList();
+        boolean isAmbiguous = oldLayouts.stream()
+                .anyMatch(old ->
+                        layouts.stream().anyMatch(layout -> layout.shape().equals(old.shape())));
+        layouts.addAll(0, oldLayouts.subList(Math.max(0, oldLayouts.size() - MAX_OLD_LAYOUT_COUNT), oldLayouts.size()));
+        return isAmbiguous
+                ? "a column was replaced by one of the same name, so the stream does not tell them apart"
+                : null;
     }
 
-    private @Nullable ColumnSchema findColumn(String name) {
-        return editor.getColumns().stream()
-                .filter(column -> column.name().equals(name))
-                .findFirst()
-                .orElse(null);
+    /** {@code outdatesRows} is whether the source's rows at earlier snapshots do not suit the new definition. */
+    private void storeTable(boolean outdatesRows) {
+        if (isReplaced) {
+            int oldId = tableId;
+            tableId = catalog.allocateId();
+            mirrored.editor.redefineId(tableId);
+            mirrored.origin.markUnseen(catalog.getCatalog());
+            TableReplacement.moveReferences(catalog, oldId, tableId);
+        }
+        if (isReplaced || outdatesRows) {
+            mirrored.origin.validFromMicros.put(input.sourceId(), input.nextMicros());
+        }
+        mirrored.origin.awaitedSourceIds.remove(input.sourceId());
+        catalog.putTable(mirrored.editor.build());
+        catalog.putOrigin(tableId, mirrored.origin.build());
+    }
+
+    /** Keeps the previous columns, so that a rename or a drop is still recognized once the problem is fixed. */
+    private Result recordProblem(@Nullable TableMapping previous, String cause) {
+        String problem = cause + "; change the table on the source";
+        TableOrigin.Builder origin =
+                new TableOrigin.Builder(catalog.getBindings().getOrigin(tableId), catalog.getCatalog());
+        TableBinding old = mirrored.oldBinding;
+        origin.bindings.put(
+                input.sourceId(),
+                new TableBinding(table.formatName(), old.columns(), Set.of(), old.releasedColumnIds(), problem));
+        catalog.putOrigin(tableId, origin.build());
+        return new Result(
+                (previous == null ? TableMapping.createUnmirrored(table, null) : previous)
+                        .withProblem(tableId, problem),
+                null);
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.decode.ChangeDecoder;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -8,20 +9,24 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A temporary file of the changes that arrive for a table while it is being copied. One thread at a time uses it. */
 final class ChangeSpool implements AutoCloseable {
-    /** The type of a change whose shape is not the one that the load reads. */
-    static final byte OTHER_SHAPE = 0;
-
     private static final int BUFFER_BYTES = 64 << 10;
 
-    /** A message's transaction, its type, and its part after the relation's OID. */
-    record Change(int xid, byte type, ByteBuffer body) {}
+    /** A message's transaction, its decoder or null if the load cannot apply it, its type, and its part after the relation's OID. */
+    record Change(int xid, @Nullable ChangeDecoder decoder, byte type, ByteBuffer body) {}
 
     private final Path file;
     private final DataOutputStream output;
     private final DataInputStream input;
+    private final List<ChangeDecoder> decoders = new ArrayList<>();
+    private final Map<ChangeDecoder, Integer> decoderIndexes = new HashMap<>();
     private long writtenCount;
     private long flushedCount;
     private long readCount;
@@ -40,9 +45,14 @@ final class ChangeSpool implements AutoCloseable {
         return readCount == writtenCount;
     }
 
-    void writeChange(int xid, byte type, ByteBuffer body) throws IOException {
-        output.writeInt(xid);
-        output.writeByte(type);
+    void writeChange(Change change) throws IOException {
+        if (change.decoder != null && decoderIndexes.putIfAbsent(change.decoder, decoders.size()) == null) {
+            decoders.add(change.decoder);
+        }
+        ByteBuffer body = change.body;
+        output.writeInt(decoderIndexes.getOrDefault(change.decoder, -1));
+        output.writeInt(change.xid);
+        output.writeByte(change.type);
         output.writeInt(body.remaining());
         output.write(body.array(), body.arrayOffset() + body.position(), body.remaining());
         writtenCount++;
@@ -54,7 +64,12 @@ final class ChangeSpool implements AutoCloseable {
             flushedCount = writtenCount;
         }
         readCount++;
-        return new Change(input.readInt(), input.readByte(), ByteBuffer.wrap(input.readNBytes(input.readInt())));
+        int decoderIndex = input.readInt();
+        return new Change(
+                input.readInt(),
+                decoderIndex < 0 ? null : decoders.get(decoderIndex),
+                input.readByte(),
+                ByteBuffer.wrap(input.readNBytes(input.readInt())));
     }
 
     @Override

@@ -20,6 +20,7 @@ public record ConnectorContext(
         ReplicationSlot slot,
         CatalogService catalogs,
         IngestService log,
+        MirrorReader mirror,
         MappingStore store,
         Path spoolDirectory) {
     int getReloadCount(int tableId) {

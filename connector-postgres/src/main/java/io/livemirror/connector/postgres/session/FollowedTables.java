@@ -5,16 +5,18 @@ import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.MappingState;
+import io.livemirror.connector.postgres.schema.MemberSizes;
+import io.livemirror.connector.postgres.schema.PublicationReconciler;
+import io.livemirror.connector.postgres.schema.PublicationReconciler.Result;
+import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.connector.postgres.schema.TableMapping;
-import io.livemirror.connector.postgres.schema.TableReconciler;
-import io.livemirror.connector.postgres.schema.TableReconciler.Result;
-import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,8 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowedTables {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowedTables.class);
-    private static final String UNPUBLISHED =
-            "it is no longer published; publish it again, drop the mirrored table, or run RELOAD TABLE to remove this source's rows";
 
     /** Work that needs the lock. */
     @FunctionalInterface
@@ -45,13 +45,18 @@ final class FollowedTables {
     final ReentrantLock lock = new ReentrantLock(true);
 
     final LogWriter log;
+    final RowPurger purger;
 
     private final ConnectorContext context;
     private final ServerIdentity identity;
     private final Map<String, FollowedTable> tablesByName = new TreeMap<>();
-    private final Map<Integer, FollowedTable> tablesByOid = new HashMap<>();
+    private final Map<Integer, List<FollowedTable>> tablesByOid = new HashMap<>();
     private boolean hasUnwrittenState;
     private long revision;
+    private long heartbeatRevision;
+    private long heartbeatMicros;
+    private long latestMicros;
+    private long nextPurgeLsn = Long.MAX_VALUE;
     private volatile @Nullable String error;
     private volatile int unloadedCount;
 
@@ -60,6 +65,8 @@ final class FollowedTables {
         this.context = context;
         this.log = log;
         this.identity = identity;
+        purger = new RowPurger(context, this);
+        heartbeatMicros = log.getTimestamp();
         hasUnwrittenState = savedState == null || !savedState.identity().equals(identity);
         if (savedState != null) {
             savedState.tables().forEach((name, mapping) -> tablesByName.put(name, new FollowedTable(mapping)));
@@ -82,15 +89,41 @@ final class FollowedTables {
         return unloadedCount;
     }
 
-    @Nullable
-    FollowedTable findTable(int oid) {
-        return tablesByOid.get(oid);
+    long getHeartbeatMicros() {
+        return heartbeatMicros;
     }
 
-    @Nullable
-    TableMapping findMapping(PublishedTable table) {
-        FollowedTable followed = tablesByName.get(table.formatName());
-        return followed == null ? null : followed.mapping;
+    /** Returns the mirrored tables that receive the changes which the stream sends for the relation {@code oid}. */
+    List<FollowedTable> findTables(int oid) {
+        return tablesByOid.getOrDefault(oid, List.of());
+    }
+
+    Map<Integer, Map<Long, Long>> getFileNodesByOid() {
+        Map<Integer, Map<Long, Long>> fileNodes = new HashMap<>();
+        tablesByName
+                .values()
+                .forEach(table -> fileNodes.put(
+                        table.mapping.source().oid(), table.mapping.source().fileNodes()));
+        return fileNodes;
+    }
+
+    /** Prepares for the transaction or the heartbeat at {@code lsn} with the timestamp {@code micros}. */
+    void advanceTo(long lsn, long micros) {
+        if (lsn >= nextPurgeLsn) {
+            sendHeartbeat(Math.max(getNextMicros(), micros - 1));
+            tablesByName.values().forEach(table -> purger.completePurges(table, lsn));
+            updateStatus();
+        }
+        log.setTimestamp(micros);
+        latestMicros = Math.max(latestMicros, micros);
+    }
+
+    void sendHeartbeat(long sourceMicros) {
+        // A commit can overtake a heartbeat. The effects of DDL then have its timestamp, and must become visible too.
+        long micros = revision == heartbeatRevision ? sourceMicros : Math.max(sourceMicros, getNextMicros());
+        log.sendHeartbeat(micros);
+        heartbeatMicros = Math.max(heartbeatMicros, micros);
+        heartbeatRevision = revision;
     }
 
     @Nullable
@@ -102,30 +135,26 @@ final class FollowedTables {
     }
 
     /** Follows the differences between the source's tables, the mirrored tables and the mappings. */
-    void reconcileTables(List<PublishedTable> published, Set<Long> emptyPartitionOids) {
-        Map<String, Result> results = new LinkedHashMap<>();
+    void reconcileTables(Publication publication, MemberSizes sizes) {
+        Map<Integer, Boolean> irreplaceable = new HashMap<>();
+        PublicationReconciler.Input input = new PublicationReconciler.Input(
+                context.sourceId(),
+                publication,
+                sizes,
+                getMappings(),
+                context::getReloadCount,
+                tableId -> irreplaceable.computeIfAbsent(tableId, context.mirror()::hasIrreplaceableRows),
+                getNextMicros());
         Catalog catalog = context.catalogs().getCatalog();
         CatalogEditor trial = new CatalogEditor(catalog);
-        computeResults(published, emptyPartitionOids, trial, results);
-        if (trial.build().version() != catalog.version()) {
-            catalog =
-                    context.catalogs().update(editor -> computeResults(published, emptyPartitionOids, editor, results));
+        Map<String, Result> results = PublicationReconciler.reconcileTables(input, trial);
+        if (!trial.getCatalog().equals(catalog)) {
+            catalog = context.catalogs().update(editor -> {
+                results.clear();
+                results.putAll(PublicationReconciler.reconcileTables(input, editor));
+            });
         }
-        tablesByOid.clear();
-        for (PublishedTable source : published) {
-            Result result = results.get(source.formatName());
-            if (result != null) {
-                FollowedTable table = applyResult(source.formatName(), result, catalog);
-                tablesByOid.put(source.oid(), table);
-            }
-        }
-        Set<String> publishedNames =
-                published.stream().map(PublishedTable::formatName).collect(Collectors.toSet());
-        for (String name : List.copyOf(tablesByName.keySet())) {
-            if (!results.containsKey(name)) {
-                handleUnmappedTable(name, publishedNames.contains(name), catalog);
-            }
-        }
+        applyResults(results, catalog);
         updateStatus();
     }
 
@@ -177,99 +206,101 @@ final class FollowedTables {
     void commit(long lsn) throws IOException {
         long stateId = log.getPosition().stateId();
         if (hasUnwrittenState) {
-            Map<String, TableMapping> mappings = new TreeMap<>();
-            tablesByName.forEach((name, table) -> mappings.put(name, table.mapping));
-            stateId = context.store().writeState(new MappingState(identity, mappings), stateId);
+            stateId = context.store().writeState(new MappingState(identity, getMappings()), stateId);
             hasUnwrittenState = false;
         }
         log.commit(new SenderPosition(lsn, stateId));
     }
 
-    private void computeResults(
-            List<PublishedTable> published,
-            Set<Long> emptyPartitionOids,
-            CatalogEditor editor,
-            Map<String, Result> results) {
-        results.clear();
-        for (PublishedTable table : published) {
-            Result result = TableReconciler.reconcileTable(
-                    findMapping(table), table, editor, context::getReloadCount, emptyPartitionOids);
-            if (result != null) {
-                results.put(table.formatName(), result);
-            }
-        }
+    private Map<String, TableMapping> getMappings() {
+        Map<String, TableMapping> mappings = new TreeMap<>();
+        tablesByName.forEach((name, table) -> mappings.put(name, table.mapping));
+        return mappings;
     }
 
-    private FollowedTable applyResult(String name, Result result, Catalog catalog) {
-        FollowedTable table = tablesByName.get(name);
-        TableMapping previous = table == null ? null : table.mapping;
-        if (table == null) {
-            table = new FollowedTable(result.mapping());
+    /** Returns an upper bound of the timestamp that the log gives the open transaction, or one that begins now. */
+    private long getNextMicros() {
+        return Math.max(latestMicros, heartbeatMicros + 1);
+    }
+
+    private void applyResults(Map<String, Result> results, Catalog catalog) {
+        Map<Integer, FollowedTable> unmapped = new HashMap<>();
+        tablesByName.values().forEach(table -> unmapped.put(table.mapping.tableId(), table));
+        Map<String, TableMapping> oldMappings = getMappings();
+        tablesByName.clear();
+        tablesByOid.clear();
+        revision++;
+        results.forEach((name, result) -> {
+            TableMapping mapping = result.mapping();
+            FollowedTable previous = unmapped.remove(mapping.tableId());
+            FollowedTable table = previous == null ? new FollowedTable(mapping) : previous;
+            boolean keepsState =
+                    previous != null && result.reloadCause() == null && canContinueLoad(table.mapping, mapping);
+            table.mapping = mapping;
+            table.schema = findSchema(catalog, mapping.tableId());
             tablesByName.put(name, table);
-        }
-        setSchema(table, catalog.tables().get(result.mapping().tableId()));
-        if (!result.mapping().equals(previous)) {
-            hasUnwrittenState = true;
-            setMapping(table, result.mapping());
-            boolean keepsLoad = previous != null
-                    && result.reloadCause() == null
-                    && previous.layouts().equals(table.mapping.layouts());
-            if (!table.mapping.isLoaded() && !keepsLoad) {
+            if (table.schema != null && mapping.problem() == null) {
+                mapping.source()
+                        .getStreamedOids()
+                        .forEach(oid -> tablesByOid
+                                .computeIfAbsent(oid.intValue(), _ -> new ArrayList<>())
+                                .add(table));
+            }
+            if (table.schema != null && !mapping.isLoaded() && !keepsState) {
                 table.clearFailure();
                 invalidateTable(
                         table,
-                        result.reloadCause() == null ? "its columns changed during a load" : result.reloadCause());
+                        Objects.requireNonNullElse(
+                                mapping.problem(),
+                                Objects.requireNonNullElse(result.reloadCause(), "its definition changed")));
             }
-        }
-        return table;
-    }
-
-    /** Handles a table that is no longer published, or whose mirrored table the user has dropped. */
-    private void handleUnmappedTable(String name, boolean isPublished, Catalog catalog) {
-        FollowedTable table = Objects.requireNonNull(tablesByName.get(name));
-        setSchema(table, catalog.tables().get(table.mapping.tableId()));
-        TableSchema schema = table.schema;
-        boolean isReloaded = context.getReloadCount(table.mapping.tableId()) != table.mapping.reloadCount();
-        if (schema != null && !isReloaded) {
-            if (!UNPUBLISHED.equals(table.mapping.problem())) {
-                setMapping(table, table.mapping.withProblem(UNPUBLISHED));
-                invalidateTable(table, UNPUBLISHED);
+        });
+        unmapped.forEach((tableId, table) -> {
+            table.cancelLoad();
+            TableSchema schema = findSchema(catalog, tableId);
+            if (schema != null) {
+                log.getTransaction().beginLoad(schema);
+                log.getTransaction().endLoad(schema);
             }
-            return;
-        }
-        table.cancelLoad();
-        if (schema != null) {
-            log.getTransaction().beginLoad(schema);
-            log.getTransaction().endLoad(schema);
-        }
-        // A published table's mapping is kept, so that its mirrored table is not created again.
-        if (!isPublished) {
-            tablesByName.remove(name);
-            hasUnwrittenState = true;
+        });
+        hasUnwrittenState |= !oldMappings.equals(getMappings());
+        Set<Long> oldPurgeLsns = oldMappings.values().stream()
+                .flatMap(mapping -> mapping.purges().stream())
+                .map(Purge::lsn)
+                .collect(Collectors.toSet());
+        for (FollowedTable table : tablesByName.values()) {
+            table.mapping.purges().stream()
+                    .filter(purge -> !oldPurgeLsns.contains(purge.lsn()))
+                    .forEach(purge -> purger.deleteRows(table, purge.condition()));
         }
     }
 
-    private void setMapping(FollowedTable table, TableMapping mapping) {
+    private static boolean canContinueLoad(TableMapping old, TableMapping mapping) {
+        return !old.isLoaded()
+                && old.layouts().equals(mapping.layouts())
+                && old.staleColumnIds().equals(mapping.staleColumnIds())
+                && Objects.equals(old.problem(), mapping.problem());
+    }
+
+    void setMapping(FollowedTable table, TableMapping mapping) {
         hasUnwrittenState |= !mapping.equals(table.mapping);
         table.mapping = mapping;
         revision++;
     }
 
-    private void setSchema(FollowedTable table, @Nullable TableDefinition definition) {
-        TableSchema schema = definition == null ? null : definition.schema();
-        if (!Objects.equals(schema, table.schema)) {
-            table.schema = schema;
-            revision++;
-        }
+    private static @Nullable TableSchema findSchema(Catalog catalog, int tableId) {
+        TableDefinition definition = catalog.tables().get(tableId);
+        return definition == null ? null : definition.schema();
     }
 
     private void updateStatus() {
         StringBuilder errors = new StringBuilder();
         int count = 0;
+        nextPurgeLsn = Long.MAX_VALUE;
         for (FollowedTable table : tablesByName.values()) {
             String message = table.mapping.problem() != null ? table.mapping.problem() : table.failure;
-            boolean isDropped = table.schema == null && table.mapping.tableId() != 0;
-            if (message != null && !isDropped) {
+            table.mapping.purges().forEach(purge -> nextPurgeLsn = Math.min(nextPurgeLsn, purge.lsn()));
+            if (message != null) {
                 errors.append(errors.isEmpty() ? "table " : "; table ")
                         .append(table.mapping.source().formatName())
                         .append(": ")

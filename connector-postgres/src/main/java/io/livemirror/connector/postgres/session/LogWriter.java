@@ -76,6 +76,11 @@ final class LogWriter implements IngestListener, AutoCloseable {
         return position;
     }
 
+    /** Returns the timestamp that was last set, which is the log's watermark at first. */
+    long getTimestamp() {
+        return timestampMicros;
+    }
+
     /** Sets the timestamp of the transactions that follow. A load's transactions keep the last one, which the log raises. */
     void setTimestamp(long micros) {
         timestampMicros = micros;

@@ -1,19 +1,24 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.schema.TableMapping;
+import io.livemirror.connector.postgres.schema.MemberSizes;
+import io.livemirror.connector.postgres.source.DdlDetector;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the source's catalog, both periodically and before the stream applies a change that may follow DDL. */
+/** Reads the source's catalog, periodically, and before the stream applies a change or a heartbeat that may follow DDL. */
 final class SchemaWatcher {
-    private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final String LOCK_NOT_AVAILABLE = "55P03";
 
     private final ConnectorContext context;
     private final FollowedTables tables;
@@ -25,8 +30,11 @@ final class SchemaWatcher {
     private long readCount;
     private long appliedCatalogVersion;
     private @Nullable Reading applied;
+    private String detectorValue = "";
+    private volatile String detectorExpression = "";
 
-    private record Reading(long number, Publication publication) {}
+    /** A reading includes the DDL that a heartbeat at or before {@code lsn} has detected. */
+    private record Reading(long number, long lsn, Publication publication) {}
 
     SchemaWatcher(ConnectorContext context, FollowedTables tables, SessionScope scope, SourceConnection connection) {
         this.context = context;
@@ -61,6 +69,22 @@ final class SchemaWatcher {
         return awaitedXid;
     }
 
+    /** Follows any change to the mirrored tables, and any DDL if a heartbeat has a new value. The caller holds the lock. */
+    void followDefinitions(String heartbeatDetectorValue, long lsn) throws SQLException {
+        boolean hasDetectedDdl = !detectorValue.equals(heartbeatDetectorValue);
+        detectorValue = heartbeatDetectorValue;
+        if (applied == null || (hasDetectedDdl && applied.lsn < lsn)) {
+            applyReading(readPublication());
+        } else if (context.catalogs().getCatalog().definitionVersion() != appliedCatalogVersion) {
+            applyReading(applied);
+        }
+    }
+
+    /** Returns the {@link DdlDetector} expression for the next heartbeat. It needs no lock. */
+    String getDetectorExpression() {
+        return detectorExpression;
+    }
+
     long measureRetainedBytes() throws SQLException {
         synchronized (connection) {
             return context.slot().measureRetainedBytes(connection);
@@ -69,44 +93,58 @@ final class SchemaWatcher {
 
     private Reading readPublication() throws SQLException {
         synchronized (connection) {
-            return new Reading(++readCount, Publication.read(connection, context.publicationName()));
+            return new Reading(++readCount, readLsn(), Publication.read(connection, context.publicationName()));
         }
+    }
+
+    private long readLsn() throws SQLException {
+        return ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
     }
 
     private void applyReading(Reading reading) throws SQLException {
         if (applied != null && applied.number > reading.number) {
             return;
         }
-        long catalogVersion = context.catalogs().getCatalog().version();
+        long catalogVersion = context.catalogs().getCatalog().definitionVersion();
         boolean isUnchanged = applied != null
                 && applied.publication.tables().equals(reading.publication.tables())
+                && applied.publication.partitions().equals(reading.publication.partitions())
                 && catalogVersion == appliedCatalogVersion;
         applied = reading;
         appliedCatalogVersion = catalogVersion;
         if (isUnchanged) {
             return;
         }
-        Set<Long> emptyPartitionOids = new HashSet<>();
-        for (PublishedTable table : reading.publication.tables()) {
-            TableMapping mapping = tables.findMapping(table);
-            if (mapping == null || !table.isPartitioned()) {
-                continue;
-            }
-            for (long oid : table.fileNodes().keySet()) {
-                if (!mapping.source().fileNodes().containsKey(oid) && isEmptyPartition(oid)) {
-                    emptyPartitionOids.add(oid);
-                }
-            }
-        }
-        tables.reconcileTables(reading.publication.tables(), emptyPartitionOids);
+        detectorExpression = DdlDetector.formatExpression(reading.publication.tables());
+        tables.reconcileTables(reading.publication, measureMembers(reading.publication));
     }
 
-    /** ATTACH PARTITION adds rows without sending them. A partition that has never had a page has brought none. */
-    private boolean isEmptyPartition(long oid) throws SQLException {
+    /** ATTACH PARTITION adds rows without sending them, and TRUNCATE can remove them so. A file without a page has none. */
+    private MemberSizes measureMembers(Publication publication) throws SQLException {
+        Map<Integer, Map<Long, Long>> knownFileNodes = tables.getFileNodesByOid();
+        Set<Long> emptyOids = new HashSet<>();
         synchronized (connection) {
-            return connection
-                    .queryText("SELECT pg_relation_size(?::int8::oid)", oid)
-                    .equals("0");
+            long lsn = readLsn();
+            connection.execute("BEGIN; SET LOCAL lock_timeout = '100ms'");
+            try {
+                for (PublishedTable table : publication.tables()) {
+                    Map<Long, Long> known = knownFileNodes.getOrDefault(table.oid(), table.fileNodes());
+                    for (long oid : table.hierarchy().members().keySet()) {
+                        if (!Objects.equals(known.get(oid), table.fileNodes().get(oid))
+                                && connection
+                                        .queryText("SELECT pg_relation_size(?::int8::oid)", oid)
+                                        .equals("0")) {
+                            emptyOids.add(oid);
+                        }
+                    }
+                }
+            } catch (SQLException exception) {
+                if (!LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
+                    throw exception;
+                }
+            }
+            connection.execute("ROLLBACK");
+            return new MemberSizes(emptyOids, lsn);
         }
     }
 }

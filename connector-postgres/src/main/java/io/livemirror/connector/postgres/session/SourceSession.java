@@ -135,10 +135,11 @@ public final class SourceSession {
                 () -> HeartbeatEmitter.emitHeartbeats(
                         connect(Purpose.CONTROL),
                         context.slot(),
+                        watcher::getDetectorExpression,
                         context.options().heartbeatIntervalMicros() * 1000));
         scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
         scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
-        new StreamApplier(context, followed, watcher, scope).applyStream(start.stream());
+        new StreamApplier(context, followed, watcher, scope, start.stream()).applyStream();
     }
 
     private void watchSource(SchemaWatcher watcher, LogWriter log, long firstLsn)

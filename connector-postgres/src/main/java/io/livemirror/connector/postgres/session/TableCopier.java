@@ -2,10 +2,13 @@ package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.TextTuple;
+import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.CopyStream;
+import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.io.IOException;
@@ -33,6 +36,7 @@ final class TableCopier {
 
     private final ConnectorContext context;
     private final PublishedTable table;
+    private final List<PublishedColumn> columns;
     private final RowConverter converter;
     private final SessionScope scope;
     private final LogWriter log;
@@ -45,14 +49,15 @@ final class TableCopier {
 
     TableCopier(
             ConnectorContext context,
-            PublishedTable table,
-            RowConverter converter,
+            TableMapping mapping,
+            TableSchema schema,
             SessionScope scope,
             LogWriter log,
             TransactionRunner transactions) {
         this.context = context;
-        this.table = table;
-        this.converter = converter;
+        table = mapping.source();
+        columns = mapping.listFilledColumns(schema);
+        converter = mapping.createConverter(columns, schema);
         this.scope = scope;
         this.log = log;
         this.transactions = transactions;
@@ -71,7 +76,7 @@ final class TableCopier {
         long[] oids =
                 table.fileNodes().keySet().stream().mapToLong(Long::longValue).toArray();
         rangeCount = Long.parseLong(connection.queryText(sizeQuery, oids)) / RANGE_PAGE_COUNT + 1;
-        String query = table.formatQuery(connection);
+        String query = table.formatQuery(connection, columns);
         String snapshotName = connection.queryText("SELECT pg_export_snapshot()");
         int helperCount = (int) Math.min(context.options().loadConnectionCount(), rangeCount) - 1;
         CountDownLatch runningHelpers = new CountDownLatch(helperCount);

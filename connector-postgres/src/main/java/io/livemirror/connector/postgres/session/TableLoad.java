@@ -1,8 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.ChangeDecoder;
-import io.livemirror.connector.postgres.decode.RowConverter;
-import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
@@ -11,8 +9,8 @@ import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.connector.postgres.source.XidSnapshot;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +36,7 @@ final class TableLoad {
     private final SessionScope sessionScope;
     private final FollowedTable table;
     private final PublishedTable source;
-    private final RowConverter converter;
+    private final TableSchema schema;
     private final SessionScope scope = new SessionScope();
     private final ChangeSpool spool;
     private final TableCopier copier;
@@ -54,18 +52,17 @@ final class TableLoad {
         this.sessionScope = sessionScope;
         this.table = table;
         source = table.mapping.source();
-        converter = Objects.requireNonNull(table.mapping.findConverter(
-                RowShape.fromColumns(source.columns()), Objects.requireNonNull(table.schema)));
+        schema = Objects.requireNonNull(table.schema);
         spool = new ChangeSpool(context.spoolDirectory());
-        copier = new TableCopier(context, source, converter, scope, tables.log, this::runLocked);
+        copier = new TableCopier(context, table.mapping, schema, scope, tables.log, this::runLocked);
     }
 
     String describeProgress() {
         return source.formatName() + ": " + phase + copier.describeProgress();
     }
 
-    void deferChange(int xid, byte type, ByteBuffer body) throws IOException {
-        spool.writeChange(xid, type, body);
+    void deferChange(ChangeSpool.Change change) throws IOException {
+        spool.writeChange(change);
     }
 
     void cancelLoad() {
@@ -102,22 +99,20 @@ final class TableLoad {
             // The lock precedes the snapshot, because a table that is rewritten after a snapshot is empty for it.
             connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
                     + " IN ACCESS SHARE MODE");
-            Publication publication = Publication.readInTransaction(connection, context.publicationName());
-            if (!publication.tables().contains(source)) {
+            snapshot = XidSnapshot.read(connection);
+            if (!Publication.hasTable(connection, context.publicationName(), source)) {
                 throw new LivemirrorException(
                         SqlState.SERIALIZATION_FAILURE,
                         "its definition changed as its load began, so the load will restart");
             }
-            snapshot = publication.snapshot();
             snapshotLsn = ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
             phase = "copying";
             copier.copyRows(connection);
         }
         phase = "applying the changes made during the copy";
-        ChangeDecoder decoder = new ChangeDecoder(converter);
         while (!isComplete) {
             tables.log.waitForLoadCapacity();
-            runLocked(() -> drainSpool(snapshot, snapshotLsn, decoder));
+            runLocked(() -> drainSpool(snapshot, snapshotLsn));
             if (!isComplete && tables.log.getPosition().offset() < snapshotLsn) {
                 scope.sleepNanos(POLL_NANOS);
             }
@@ -126,7 +121,7 @@ final class TableLoad {
     }
 
     /** Applies more changes than have arrived since the previous call, so that the load ends at any change rate. */
-    private void drainSpool(XidSnapshot snapshot, long snapshotLsn, ChangeDecoder decoder) throws IOException {
+    private void drainSpool(XidSnapshot snapshot, long snapshotLsn) throws IOException {
         long arrivedCount = drainedWrittenCount == 0 ? 0 : spool.getWrittenCount() - drainedWrittenCount;
         drainedWrittenCount = spool.getWrittenCount();
         for (long count = DRAIN_CHANGE_COUNT + arrivedCount; count > 0 && !spool.isEmpty(); count--) {
@@ -134,14 +129,15 @@ final class TableLoad {
             if (snapshot.includesTransaction(change.xid())) {
                 continue;
             }
-            if (change.type() == ChangeSpool.OTHER_SHAPE) {
-                tables.invalidateTable(table, "its columns changed during a load");
+            ChangeDecoder decoder = change.decoder();
+            if (decoder == null) {
+                tables.invalidateTable(table, "its definition changed during a load");
                 return;
             }
             decoder.decodeChange(change.type(), change.body(), tables.log.getTransaction());
         }
         if (spool.isEmpty() && tables.log.getPosition().offset() >= snapshotLsn) {
-            tables.completeLoad(table, converter.getSchema());
+            tables.completeLoad(table, schema);
             isComplete = true;
         }
     }

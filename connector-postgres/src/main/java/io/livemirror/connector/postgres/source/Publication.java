@@ -12,14 +12,19 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of a publication, read from the source's catalog. It includes all DDL that {@code snapshot} includes. */
-public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
+/**
+ * The tables of a publication, read from the source's catalog. It includes all DDL that {@code snapshot} includes.
+ *
+ * @param tables each with its partitions or inheritance children
+ * @param partitions the partitions of those tables that the stream names
+ */
+public record Publication(List<PublishedTable> tables, List<PublishedTable> partitions, XidSnapshot snapshot) {
     /**
      * The view pg_publication_tables and pg_partition_tree lock each table, so they would wait for a long ALTER TABLE, and
      * could deadlock with a migration. These queries read only catalog rows, and take no lock on a user's table.
      */
-    private static final String PUBLISHED_RELATIONS = """
-            WITH RECURSIVE publication AS (SELECT p.*, p.xmin::text AS row_version FROM pg_publication p WHERE pubname = ?),
+    static final String PUBLISHED_RELATIONS = """
+            WITH RECURSIVE publication AS (SELECT p.*, p.xmin::text AS row_version, ?::int8[]::oid[] AS oids FROM pg_publication p WHERE pubname = ?),
             listed AS (
                 SELECT c.oid, concat(r.oid, '/', s.oid) AS entry,
                        CASE WHEN s.oid IS NULL THEN r.prattrs::int2[] END AS column_numbers,
@@ -27,17 +32,18 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 FROM publication p CROSS JOIN pg_class c
                 LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
                 LEFT JOIN pg_publication_namespace s ON s.pnpubid = p.oid AND s.pnnspid = c.relnamespace
-                WHERE c.relkind IN ('r', 'p') AND c.relpersistence = 'p' AND c.oid >= 16384
+                WHERE c.relkind IN ('r', 'p') AND c.relpersistence = 'p' AND c.oid >= 16384 AND (p.oids = '{}' OR c.oid = ANY (p.oids))
                   AND (p.puballtables OR r.oid IS NOT NULL OR s.oid IS NOT NULL)),
             tree AS (
                 SELECT oid AS root_oid, oid, entry FROM listed
                 UNION ALL
                 SELECT root_oid, c.oid, entry FROM tree
-                JOIN pg_inherits i ON i.inhparent = tree.oid JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition),
+                JOIN pg_inherits i ON i.inhparent = tree.oid AND NOT i.inhdetachpending
+                JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition),
             published AS (
-                SELECT tree.oid, string_agg(entry, ',' ORDER BY entry) AS entries
+                SELECT tree.oid, string_agg(entry, ',' ORDER BY entry) AS entries, bool_and(root_oid = tree.oid) AS is_top
                 FROM publication p, tree JOIN pg_class c ON c.oid = tree.oid GROUP BY 1, c.relkind, p.pubviaroot
-                HAVING CASE WHEN p.pubviaroot THEN count(*) = 1 AND bool_and(root_oid = tree.oid) ELSE c.relkind = 'r' END)
+                HAVING bool_and(root_oid = tree.oid) OR (NOT p.pubviaroot AND c.relkind = 'r'))
             """;
 
     /**
@@ -46,7 +52,7 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
      * numbers the files of the table and an index consecutively, whereas a rewrite creates two types in between.
      */
     private static final String TABLES_QUERY = PUBLISHED_RELATIONS + """
-            SELECT c.oid::int4, n.nspname, c.relname, c.relkind = 'p' AS is_partitioned, l.filter_oid::int8, c.relreplident,
+            SELECT c.oid::int4, n.nspname, c.relname, c.relkind = 'p' AS is_partitioned, l.filter_oid::int8, c.relreplident, is_top,
                    NOT k.indimmediate AS is_deferrable, concat(p.oid, ':', p.row_version, ':', entries) AS membership, file_nodes,
                    ARRAY(SELECT a.attname::text FROM unnest(k.indkey) WITH ORDINALITY u (attnum, n)
                          JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = u.attnum
@@ -61,7 +67,7 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                            AND d.refclassid = 'pg_namespace'::regclass AND entries LIKE '/_%'
                          UNION ALL
                          SELECT 'parent table:' || i.xmin FROM pg_inherits i
-                         WHERE i.inhrelid = c.oid AND c.relispartition AND l.oid IS NULL) || partition_versions AS versions,
+                         WHERE i.inhrelid = c.oid AND c.relispartition AND l.oid IS NULL) AS versions,
                    c.relkind = 'r' AND c.reltoastrelid = 0 AND (l.entry IS NULL OR l.entry LIKE '/%') AND NOT EXISTS (
                        SELECT FROM pg_index i JOIN pg_class f ON f.oid = i.indexrelid
                        WHERE i.indrelid = c.oid AND f.relfilenode::int8 - c.relfilenode::int8 IN (1, 2)) AS has_unexplained_file
@@ -70,31 +76,42 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
             LEFT JOIN listed l ON l.oid = c.oid
             LEFT JOIN (SELECT root_oid, array_agg(f.oid || ':' || f.relfilenode) AS file_nodes
                        FROM tree JOIN pg_class f ON f.oid = tree.oid AND f.relkind = 'r' GROUP BY 1) leaves ON leaves.root_oid = c.oid
-            LEFT JOIN (SELECT root_oid, array_agg('partition ' || i.inhrelid || ':' || i.xmin) AS partition_versions
-                       FROM tree JOIN pg_inherits i ON i.inhrelid = tree.oid AND tree.oid <> root_oid
-                       GROUP BY 1) partitions ON partitions.root_oid = c.oid
             LEFT JOIN pg_index k ON k.indrelid = c.oid
                  AND CASE c.relreplident WHEN 'i' THEN k.indisreplident ELSE k.indisprimary END
             ORDER BY 2, 3""";
 
     /**
      * The first recursion follows a domain to its base type, and the second finds the types whose text a value contains.
-     * Version 18 can publish stored generated columns.
+     * Only its partitions have the value that a partitioned table's older rows have in a new column. Version 18 can
+     * publish stored generated columns. Others are evaluated with this role's privileges, so only if no other role
+     * controls their code.
      */
     private static final String COLUMNS_QUERY = PUBLISHED_RELATIONS + """
             , typed AS (
                 SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text AS row_version,
-                       CASE WHEN a.atthasmissing THEN regexp_replace(substring(a.attmissingval::text FROM '^\\{"?((?:[^"\\\\]|\\\\.)*)'), '\\\\(.)', '\\1', 'g') END AS missing_value,
+                       CASE WHEN a.atthasmissing THEN array_to_string(a.attmissingval, '') ELSE m.missing_value END AS missing_value,
+                       CASE WHEN l.column_numbers IS NOT NULL THEN a.attnum = ANY (l.column_numbers)
+                            ELSE a.attgenerated = '' OR (a.attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's') END AS is_streamed,
+                       CASE WHEN l.column_numbers IS NULL AND a.attgenerated <> '' THEN (
+                           SELECT f.oid FROM pg_attrdef f WHERE f.adrelid = a.attrelid AND f.adnum = a.attnum AND NOT EXISTS (
+                               SELECT FROM pg_depend d
+                               LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
+                               LEFT JOIN pg_proc c ON c.oid = CASE WHEN d.refclassid = 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
+                               LEFT JOIN pg_type y ON d.refclassid = 'pg_type'::regclass AND y.oid = d.refobjid AND y.typtype <> 'e'
+                               JOIN pg_roles r ON r.oid = coalesce(c.proowner, y.typowner)
+                               WHERE d.classid = 'pg_attrdef'::regclass AND d.objid = f.oid
+                                 AND NOT r.rolsuper AND r.rolname <> current_user)) END AS expression_oid,
                        a.atttypid AS base_oid, a.atttypmod AS base_modifier, a.attcollation
                 FROM publication p CROSS JOIN published LEFT JOIN listed l ON l.oid = published.oid
                 JOIN pg_attribute a ON a.attrelid = published.oid AND a.attnum > 0 AND NOT a.attisdropped
-                WHERE CASE WHEN l.column_numbers IS NOT NULL THEN a.attnum = ANY (l.column_numbers)
-                           ELSE a.attgenerated = '' OR (a.attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's') END
+                LEFT JOIN (SELECT root_oid, attname, min(array_to_string(attmissingval, '')) AS missing_value
+                           FROM tree JOIN pg_attribute ON attrelid = tree.oid AND atthasmissing WHERE tree.oid <> root_oid
+                           GROUP BY 1, 2) m ON m.root_oid = a.attrelid AND m.attname = a.attname
                 UNION ALL
-                SELECT attrelid, attnum, attname, atttypid, atttypmod, row_version, missing_value, y.typbasetype, y.typtypmod,
+                SELECT attrelid, attnum, attname, atttypid, atttypmod, row_version, missing_value, is_streamed, expression_oid, y.typbasetype, y.typtypmod,
                        attcollation
                 FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype = 'd')
-            SELECT attrelid::int4, attnum, attname, atttypid::int4, atttypmod, row_version, missing_value, base_oid::int4,
+            SELECT attrelid::int4, attnum, attname, atttypid::int4, atttypmod, row_version, missing_value, is_streamed, expression_oid, base_oid::int4,
                    base_modifier, attcollation::int4,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
@@ -113,38 +130,68 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                         JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0 GROUP BY t.oid) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
 
-    /** Reads the publication in the connection's open REPEATABLE READ transaction. */
-    public static Publication readInTransaction(SourceConnection connection, String name) throws SQLException {
-        XidSnapshot snapshot = XidSnapshot.parse(connection.queryText("SELECT pg_current_snapshot()"));
+    /** Returns whether the connection's open REPEATABLE READ transaction sees exactly the definition {@code table}. */
+    public static boolean hasTable(SourceConnection connection, String name, PublishedTable table) throws SQLException {
+        return readInTransaction(connection, name, table.listRelationOids())
+                        .tables
+                        .contains(table)
+                || readInTransaction(connection, name, new long[0]).partitions.contains(table);
+    }
+
+    /** Reads the relations {@code oids} as if the publication had no others, or all if there are none. */
+    private static Publication readInTransaction(SourceConnection connection, String name, long[] oids)
+            throws SQLException {
+        XidSnapshot snapshot = XidSnapshot.read(connection);
         requireAllOperations(connection, name);
         SourceTypes types = new SourceTypes(connection);
         Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();
         Map<Integer, Map<String, String>> versionsByOid = new HashMap<>();
+        Map<Integer, List<String>> unpublishedByOid = new HashMap<>();
         connection.queryRows(
                 COLUMNS_QUERY,
                 row -> {
                     int oid = row.getInt("attrelid");
-                    addVersions(row, versionsByOid.computeIfAbsent(oid, _ -> new HashMap<>()));
+                    String expressionOid = row.getString("expression_oid");
+                    Map<String, String> versions = versionsByOid.computeIfAbsent(oid, _ -> new HashMap<>());
+                    if (expressionOid != null) {
+                        versions.put("expression of column " + row.getInt("attnum"), expressionOid);
+                    } else if (!row.getBoolean("is_streamed")) {
+                        return unpublishedByOid
+                                .computeIfAbsent(oid, _ -> new ArrayList<>())
+                                .add(row.getString("attname"));
+                    }
+                    addVersions(row, versions);
                     return columnsByOid
                             .computeIfAbsent(oid, _ -> new ArrayList<>())
                             .add(readColumn(row, types));
                 },
+                oids,
                 name);
-        return new Publication(
-                connection.queryRows(
-                        TABLES_QUERY,
-                        row -> readTable(
-                                row,
-                                columnsByOid.getOrDefault(row.getInt("oid"), List.of()),
-                                versionsByOid.getOrDefault(row.getInt("oid"), new HashMap<>())),
-                        name),
-                snapshot);
+        Map<Integer, PublishedTable> relations = new HashMap<>();
+        List<PublishedTable> roots = new ArrayList<>();
+        List<PublishedTable> partitions = new ArrayList<>();
+        connection.queryRows(
+                TABLES_QUERY,
+                row -> {
+                    int oid = row.getInt("oid");
+                    PublishedTable table = readTable(
+                            row,
+                            columnsByOid.getOrDefault(oid, List.of()),
+                            unpublishedByOid.getOrDefault(oid, List.of()),
+                            versionsByOid.getOrDefault(oid, new HashMap<>()));
+                    relations.put(oid, table);
+                    return (row.getBoolean("is_top") ? roots : partitions).add(table);
+                },
+                oids,
+                name);
+        HierarchyReader hierarchies = new HierarchyReader(connection, oids, name, relations);
+        return new Publication(roots.stream().map(hierarchies::addMembers).toList(), partitions, snapshot);
     }
 
     public static Publication read(SourceConnection connection, String name) throws SQLException {
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
         try {
-            return readInTransaction(connection, name);
+            return readInTransaction(connection, name, new long[0]);
         } finally {
             connection.execute("ROLLBACK");
         }
@@ -180,7 +227,8 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 type,
                 row.getString("missing_value"),
                 row.getString("row_version"),
-                readTexts(row.getArray("enum_labels")));
+                readTexts(row.getArray("enum_labels")),
+                !row.getBoolean("is_streamed"));
     }
 
     private static void addVersions(ResultSet row, Map<String, String> versions) throws SQLException {
@@ -190,7 +238,8 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
         }
     }
 
-    private static PublishedTable readTable(ResultSet row, List<PublishedColumn> columns, Map<String, String> versions)
+    private static PublishedTable readTable(
+            ResultSet row, List<PublishedColumn> columns, List<String> unpublishedNames, Map<String, String> versions)
             throws SQLException {
         addVersions(row, versions);
         Map<Long, Long> fileNodes = new HashMap<>();
@@ -211,7 +260,9 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
                 row.getString("membership"),
                 fileNodes,
                 versions,
-                row.getBoolean("has_unexplained_file"));
+                row.getBoolean("has_unexplained_file"),
+                unpublishedNames,
+                TableHierarchy.NONE);
     }
 
     private static @Nullable String findKeyProblem(ResultSet row, List<String> keyNames, List<PublishedColumn> columns)
@@ -222,13 +273,17 @@ public record Publication(List<PublishedTable> tables, XidSnapshot snapshot) {
             return "has a deferrable primary key, whose changes cannot be replayed in order; recreate it as NOT DEFERRABLE";
         } else if (row.getString("relreplident").equals("n")) {
             return "has REPLICA IDENTITY NOTHING; set it to DEFAULT";
-        } else if (!columns.stream().map(PublishedColumn::name).toList().containsAll(keyNames)) {
+        } else if (!columns.stream()
+                .filter(column -> !column.isComputed())
+                .map(PublishedColumn::name)
+                .toList()
+                .containsAll(keyNames)) {
             return "does not publish all of its key " + keyNames + "; add those columns to the publication";
         }
         return null;
     }
 
-    private static List<String> readTexts(@Nullable Array array) throws SQLException {
+    static List<String> readTexts(@Nullable Array array) throws SQLException {
         return array == null ? List.of() : List.of((String[]) array.getArray());
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.core.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue the text of the value that rows older than the column have, or null for NULL
  * @param rowVersion the {@code xmin} of its {@code pg_attribute} row, which any ALTER of the column changes
  * @param enumLabels {@code oid:label} for each value, if the type is an enum or an array of one
+ * @param isComputed whether it is generated and the stream omits it, so that the source must evaluate it for each change
  */
 public record PublishedColumn(
         int number,
@@ -22,4 +24,15 @@ public record PublishedColumn(
         DataType type,
         @Nullable String missingValue,
         String rowVersion,
-        List<String> enumLabels) {}
+        List<String> enumLabels,
+        boolean isComputed) {
+    /** The system column that tells the rows of a table's children apart. */
+    public static final PublishedColumn TABLE_OID =
+            new PublishedColumn(-6, "tableoid", 26, -1, DataType.BIGINT, null, "", List.of(), false);
+
+    public static RowShape createShape(List<PublishedColumn> columns) {
+        return new RowShape(columns.stream()
+                .map(column -> new RowShape.Column(column.name, column.typeOid, column.typeModifier))
+                .toList());
+    }
+}

@@ -1,24 +1,33 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
+import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table of the publication, with everything whose change can alter its rows without a message in the stream.
  *
  * @param keyNames the columns of its replica identity
- * @param keyProblem why the table has no usable key and how to give it one, or null
+ * @param keyProblem why the changes of the table or of a member cannot be followed and how to fix that, or null
  * @param rowFilterOid the {@code pg_publication_rel} row that has its row filter, or 0
  * @param membership identifies the catalog rows through which it is published
  * @param fileNodes by relation OID, of the table or of each leaf partition; a rewrite changes one
  * @param versions by name, the identity of each catalog row that DDL replaces for good, even if later DDL undoes its effect
  * @param hasUnexplainedFile whether its file may come from {@code SET LOGGED}, with no entry in {@code versions} to tell
+ * @param unpublishedNames its other columns
  */
 public record PublishedTable(
         int oid,
@@ -32,52 +41,129 @@ public record PublishedTable(
         String membership,
         Map<Long, Long> fileNodes,
         Map<String, String> versions,
-        boolean hasUnexplainedFile) {
+        boolean hasUnexplainedFile,
+        List<String> unpublishedNames,
+        TableHierarchy hierarchy) {
     public PublishedTable {
-        // Version 1 of the stored state has no versions.
+        // Earlier versions of the stored state lack these.
         versions = Objects.requireNonNullElse(versions, Map.of());
+        unpublishedNames = Objects.requireNonNullElse(unpublishedNames, List.of());
+        hierarchy = Objects.requireNonNullElse(hierarchy, TableHierarchy.NONE);
     }
 
     /** Returns the quoted, qualified name. */
     public String formatName() {
-        return SourceConnection.quoteName(schemaName) + "." + SourceConnection.quoteName(name);
+        return BindingRegistry.formatName(schemaName, name);
     }
 
-    /** Returns the table for FROM or LOCK: with its partitions, but without inheritance children, which are published apart. */
+    /** Returns the table for FROM or LOCK. */
     public String formatRelation() {
-        return (isPartitioned ? "" : "ONLY ") + formatName();
+        return (isPartitioned || !hierarchy.members().isEmpty() ? "" : "ONLY ") + formatName();
     }
 
-    /** Returns a query of the published rows and columns, to which {@code AND condition} can be appended. */
+    public @Nullable PublishedColumn findColumn(int number) {
+        return columns.stream()
+                .filter(column -> column.number() == number)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public List<PublishedColumn> listKeyColumns() {
+        return keyNames.stream()
+                .flatMap(keyName ->
+                        columns.stream().filter(column -> column.name().equals(keyName)))
+                .toList();
+    }
+
+    public boolean hasPublishedKey() {
+        return !keyNames.isEmpty() && listKeyColumns().size() == keyNames.size();
+    }
+
+    public RowShape getStreamedShape() {
+        return PublishedColumn.createShape(
+                columns.stream().filter(column -> !column.isComputed()).toList());
+    }
+
+    /** Returns the OIDs of the table and its members. */
+    public long[] listRelationOids() {
+        return LongStream.concat(
+                        LongStream.of(Integer.toUnsignedLong(oid)),
+                        hierarchy.members().keySet().stream().mapToLong(Long::longValue))
+                .toArray();
+    }
+
+    /** Returns the relations under whose names the stream sends the table's changes. */
+    public Set<Long> getStreamedOids() {
+        return hierarchy.streamsMembers() ? fileNodes.keySet() : Set.of(Integer.toUnsignedLong(oid));
+    }
+
+    /** Returns the value of the mirrored table's member column in the rows of the relation {@code relationOid}. */
+    public long getMemberKey(long relationOid) {
+        return hierarchy.hasMemberKeys() && (int) relationOid != oid ? relationOid : 0;
+    }
+
+    /** Returns whether a new file of the relation has the old rows, or comes from a TRUNCATE that the stream sends. */
+    public boolean hasExplainedFile(long relationOid) {
+        return (int) relationOid == oid
+                ? !hasUnexplainedFile
+                : hierarchy.explainedFileOids().contains(relationOid);
+    }
+
     public String formatQuery(SourceConnection connection) throws SQLException {
-        String filter = connection.queryText(
-                "SELECT coalesce(max(pg_get_expr(prqual, prrelid)), 'true') FROM pg_publication_rel WHERE oid = ?::int8::oid",
-                rowFilterOid);
-        String columnNames = columns.stream()
-                .map(column -> SourceConnection.quoteName(column.name()))
+        return formatQuery(connection, columns);
+    }
+
+    /** Returns a query of {@code selected} in the published rows, to which {@code AND condition} can be appended. */
+    public String formatQuery(SourceConnection connection, List<PublishedColumn> selected) throws SQLException {
+        String ownOid = Integer.toUnsignedString(oid);
+        String filter = readFilter(connection, rowFilterOid);
+        StringJoiner conditions = new StringJoiner(") AND (", "(", ")");
+        conditions.add(hierarchy.streamsMembers() ? "tableoid <> " + ownOid + " OR " + filter : filter);
+        for (TableMember member : hierarchy.members().values()) {
+            if (member.rowFilterOid() != 0) {
+                conditions.add("tableoid <> " + member.oid() + " OR " + readFilter(connection, member.rowFilterOid()));
+            }
+        }
+        if (isPartitioned || !hierarchy.members().isEmpty()) {
+            // A query includes the members that were attached after its snapshot.
+            conditions.add(fileNodes.keySet().stream()
+                    .map(String::valueOf)
+                    .collect(Collectors.joining(",", "tableoid = ANY ('{", "}')")));
+        }
+        String memberKey =
+                hierarchy.hasMemberKeys() ? "CASE tableoid WHEN " + ownOid + " THEN 0 ELSE tableoid::int8 END" : "0";
+        String items = selected.stream()
+                .map(column -> column.equals(PublishedColumn.TABLE_OID)
+                        ? memberKey
+                        : SourceConnection.quoteName(column.name()))
                 .collect(Collectors.joining(", "));
-        return "SELECT %s FROM %s WHERE (%s)".formatted(columnNames, formatRelation(), filter);
+        return "SELECT %s FROM %s WHERE %s".formatted(items, formatRelation(), conditions);
     }
 
     /** Returns the definition of a new mirrored table. Only its key is NOT NULL, because shards can differ. */
     public TableSchema createSchema() {
-        return new TableSchema(
-                0,
-                1,
-                schemaName,
-                name,
-                columns.stream()
-                        .map(column -> new ColumnSchema(
-                                column.number(),
-                                column.name(),
-                                column.type(),
-                                !keyNames.contains(column.name()),
-                                column.missingValue()))
-                        .toList(),
-                keyNames.stream()
-                        .flatMap(keyName ->
-                                columns.stream().filter(column -> column.name().equals(keyName)))
-                        .map(PublishedColumn::number)
-                        .toList());
+        List<ColumnSchema> mirrored = new ArrayList<>();
+        for (PublishedColumn column : columns) {
+            mirrored.add(new ColumnSchema(
+                    column.number(),
+                    column.name(),
+                    column.type(),
+                    !keyNames.contains(column.name()),
+                    column.missingValue()));
+        }
+        List<Integer> keyNumbers = new ArrayList<>(
+                listKeyColumns().stream().map(PublishedColumn::number).toList());
+        if (hierarchy.hasMemberKeys()) {
+            keyNumbers.add(PublishedColumn.TABLE_OID.number());
+            mirrored.add(new ColumnSchema(
+                    keyNumbers.getLast(), HiddenColumns.MEMBER_COLUMN_NAME, DataType.BIGINT, false, null));
+        }
+        return new TableSchema(0, 1, schemaName, name, mirrored, keyNumbers);
+    }
+
+    private static String readFilter(SourceConnection connection, long filterOid) throws SQLException {
+        return connection.queryText(
+                "SELECT coalesce(max(pg_get_expr(prqual, prrelid)), 'true') FROM pg_publication_rel WHERE oid = ?::int8::oid",
+                filterOid);
     }
 }

@@ -1,0 +1,103 @@
+package io.livemirror.cluster.catalog;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the PostgreSQL sources of one mirrored table know of each other. It can still list sources that were dropped.
+ *
+ * @param groups each distinct binding once, because shards differ only during a migration
+ * @param validFromMicros by source id, the oldest snapshot at which its rows agree with its binding, or {@link #UNSEEN}
+ * @param awaitedSourceIds the sources that have not run the migration which gave another source this table
+ * @param excludedColumnNames the sources' names of the columns that an operator has dropped
+ * @param sourceColumnNames by column id, the name on the sources, which an operator's rename does not change
+ * @param createdStaged whether a staged source created the table
+ */
+public record TableOrigin(
+        List<Group> groups,
+        Map<Integer, Long> validFromMicros,
+        Set<Integer> awaitedSourceIds,
+        Set<String> excludedColumnNames,
+        Map<Integer, String> sourceColumnNames,
+        boolean createdStaged) {
+    /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
+    public static final long UNSEEN = Long.MAX_VALUE;
+
+    public static final TableOrigin EMPTY = new TableOrigin(List.of(), Map.of(), Set.of(), Set.of(), Map.of(), false);
+
+    /** The sources that have one binding. */
+    public record Group(TableBinding binding, Set<Integer> sourceIds) {}
+
+    /** A mutable copy, with the bindings by source id. */
+    public static final class Builder {
+        public final SortedMap<Integer, TableBinding> bindings = new TreeMap<>();
+        public final Map<Integer, Long> validFromMicros;
+        public final Set<Integer> awaitedSourceIds;
+        public final Set<String> excludedColumnNames;
+        public final Map<Integer, String> sourceColumnNames;
+        public boolean createdStaged;
+
+        /** Omits the sources that {@code catalog} does not have. */
+        public Builder(TableOrigin origin, Catalog catalog) {
+            origin.groups.forEach(group -> group.sourceIds.forEach(id -> bindings.put(id, group.binding)));
+            validFromMicros = new HashMap<>(origin.validFromMicros);
+            awaitedSourceIds = new HashSet<>(origin.awaitedSourceIds);
+            excludedColumnNames = new HashSet<>(origin.excludedColumnNames);
+            sourceColumnNames = new HashMap<>(origin.sourceColumnNames);
+            createdStaged = origin.createdStaged;
+            Set<Integer> sourceIds = catalog.sources().keySet();
+            bindings.keySet().retainAll(sourceIds);
+            validFromMicros.keySet().retainAll(sourceIds);
+            awaitedSourceIds.retainAll(sourceIds);
+        }
+
+        /** Makes queries fail until each PostgreSQL source has begun its load, or found that it lacks the table. */
+        public void markUnseen(Catalog catalog) {
+            for (SourceDefinition source : catalog.sources().values()) {
+                if (source.postgres() != null && !source.finished()) {
+                    validFromMicros.put(source.id(), UNSEEN);
+                } else {
+                    bindings.remove(source.id());
+                }
+            }
+        }
+
+        public TableOrigin build() {
+            Map<TableBinding, Set<Integer>> sourceIds = new LinkedHashMap<>();
+            bindings.forEach((id, binding) ->
+                    sourceIds.computeIfAbsent(binding, _ -> new HashSet<>()).add(id));
+            return new TableOrigin(
+                    sourceIds.entrySet().stream()
+                            .map(entry -> new Group(entry.getKey(), Set.copyOf(entry.getValue())))
+                            .toList(),
+                    Map.copyOf(validFromMicros),
+                    Set.copyOf(awaitedSourceIds),
+                    Set.copyOf(excludedColumnNames),
+                    Map.copyOf(sourceColumnNames),
+                    createdStaged);
+        }
+    }
+
+    public @Nullable TableBinding findBinding(int sourceId) {
+        for (Group group : groups) {
+            if (group.sourceIds.contains(sourceId)) {
+                return group.binding;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a staged source created the table, and a query of {@code sources} must not see it. */
+    public boolean isHiddenFrom(List<SourceDefinition> sources) {
+        return createdStaged
+                && !sources.isEmpty()
+                && sources.stream().noneMatch(source -> source.staged() || findBinding(source.id()) != null);
+    }
+}

@@ -1,0 +1,162 @@
+package io.livemirror.connector.postgres.schema;
+
+import io.livemirror.connector.postgres.source.PublishedColumn;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.TableMember;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.definition.ddl.TypeWidening;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares two readings of a table, and decides whether its mirrored rows are still right. DDL sends no rows, so each
+ * difference causes a reload unless a rule here proves that it is harmless, or that a {@link Purge} repairs it.
+ */
+final class ChangeClassifier {
+    private final TableMapping mapping;
+    private final PublishedTable previous;
+    private final PublishedTable current;
+    private final MemberSizes sizes;
+    private final SortedSet<String> purgeConditions = new TreeSet<>();
+
+    ChangeClassifier(TableMapping mapping, PublishedTable current, MemberSizes sizes) {
+        this.mapping = mapping;
+        this.previous = mapping.source();
+        this.current = current;
+        this.sizes = sizes;
+    }
+
+    /** Returns null if no reload is needed. */
+    @Nullable
+    String findReloadCause() {
+        if (previous.equals(current)) {
+            return null;
+        }
+        if (!previous.membership().equals(current.membership()) || previous.rowFilterOid() != current.rowFilterOid()) {
+            return "its publication changed";
+        }
+        for (Map.Entry<String, String> version : current.versions().entrySet()) {
+            if (!previous.versions()
+                    .getOrDefault(version.getKey(), version.getValue())
+                    .equals(version.getValue())) {
+                return "DDL replaced its " + version.getKey() + ", so the stream may have omitted changes";
+            }
+        }
+        int alteredCount = 0;
+        boolean hasNewColumn = false;
+        for (PublishedColumn column : current.columns()) {
+            PublishedColumn old = previous.findColumn(column.number());
+            hasNewColumn |= old == null;
+            alteredCount += old == null || !old.rowVersion().equals(column.rowVersion()) ? 1 : 0;
+            if (old != null && !keepsValues(old, column)) {
+                return "the type or the generation of column \"" + column.name() + "\" changed";
+            }
+        }
+        if (alteredCount == current.columns().size()) {
+            return "all its columns were altered, as when it is attached to another table and detached again";
+        }
+        // A child that already has a column of the name keeps its values.
+        if (hasNewColumn
+                && !current.isPartitioned()
+                && !current.hierarchy().members().isEmpty()) {
+            return "a column was added to its children";
+        }
+        return compareFiles(alteredCount > 0, hasNewColumn);
+    }
+
+    /** Returns the purges that are pending, after {@link #findReloadCause} has returned null. */
+    List<Purge> listPurges() {
+        List<Purge> purges = new ArrayList<>();
+        for (Purge purge : mapping.purges()) {
+            purges.add(
+                    previous.hierarchy().equals(current.hierarchy())
+                            ? purge
+                            : new Purge(
+                                    purge.condition(),
+                                    purge.overlapCondition() + " OR " + formatOverlap(),
+                                    purge.lsn()));
+        }
+        if (!purgeConditions.isEmpty()) {
+            purges.add(new Purge(String.join(" OR ", purgeConditions), formatOverlap(), sizes.lsn()));
+        }
+        return purges;
+    }
+
+    /** Returns whether the change, if it rewrote nothing, has left the text of each value as the mirror has it. */
+    private static boolean keepsValues(PublishedColumn old, PublishedColumn column) {
+        TypeKind oldKind = old.type().kind();
+        TypeKind kind = column.type().kind();
+        boolean keepsOutput = old.typeOid() == column.typeOid()
+                || (oldKind == TypeKind.VARCHAR && kind == TypeKind.TEXT)
+                || (oldKind == TypeKind.TEXT && kind == TypeKind.VARCHAR)
+                || (oldKind == TypeKind.TIMESTAMP && kind == TypeKind.TIMESTAMPTZ);
+        return keepsOutput
+                && TypeWidening.isWidening(old.type(), column.type())
+                && old.isComputed() == column.isComputed()
+                && new HashSet<>(column.enumLabels()).containsAll(old.enumLabels());
+    }
+
+    private @Nullable String compareFiles(boolean hasAlteredColumn, boolean hasNewColumn) {
+        if (previous.isPartitioned()
+                && !previous.hierarchy()
+                        .members()
+                        .keySet()
+                        .containsAll(previous.fileNodes().keySet())) {
+            return "an earlier release loaded it, and did not follow all changes to its partitions";
+        }
+        for (long oid : previous.fileNodes().keySet()) {
+            // The partitions hold a new column's value for older rows, so one that is gone can have had another.
+            if (!current.fileNodes().containsKey(oid) && (hasNewColumn || !addPurge(previous, oid))) {
+                return "it lost a partition or a child whose rows cannot be identified";
+            }
+        }
+        for (Map.Entry<Long, Long> file : current.fileNodes().entrySet()) {
+            long oid = file.getKey();
+            Long oldFileNode = previous.fileNodes().get(oid);
+            boolean isEmpty = sizes.emptyOids().contains(oid) && !hasNewColumn;
+            boolean isHarmless = oldFileNode == null
+                    ? isStreamedSinceCreation(oid) || (isEmpty && file.getValue() == oid)
+                    // Such a file comes from a TRUNCATE that is sent, or from VACUUM FULL.
+                    : oldFileNode.equals(file.getValue()) || (!hasAlteredColumn && current.hasExplainedFile(oid));
+            if (!isHarmless && !(isEmpty && addPurge(current, oid))) {
+                return oldFileNode == null ? "a table with rows became its partition or child" : "it was rewritten";
+            }
+        }
+        return null;
+    }
+
+    private boolean isStreamedSinceCreation(long oid) {
+        TableMember member = current.hierarchy().members().get(oid);
+        return member == null
+                || previous.hierarchy().members().containsKey(oid)
+                || (member.isStreamedSinceCreation() && isStreamedSinceCreation(member.parentOid()));
+    }
+
+    private boolean addPurge(PublishedTable table, long oid) {
+        String condition = MemberConditions.formatCondition(mapping, table, oid);
+        if (condition != null) {
+            purgeConditions.add(condition);
+        }
+        return condition != null;
+    }
+
+    /** Only a new partition, or one whose bound is unknown such as the default, can take over a range. */
+    private String formatOverlap() {
+        SortedSet<String> conditions = new TreeSet<>(Set.of("false"));
+        for (long oid : current.fileNodes().keySet()) {
+            String condition = MemberConditions.formatCondition(mapping, current, oid);
+            if (!sizes.emptyOids().contains(oid)
+                    && (condition == null || !previous.fileNodes().containsKey(oid))) {
+                conditions.add(Objects.requireNonNullElse(condition, "true"));
+            }
+        }
+        return String.join(" OR ", conditions);
+    }
+}

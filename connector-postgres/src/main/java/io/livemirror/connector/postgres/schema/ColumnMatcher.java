@@ -1,0 +1,139 @@
+package io.livemirror.connector.postgres.schema;
+
+import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.connector.postgres.source.PublishedColumn;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the mirrored column that each column of a source's table fills. Columns of one name fill the same one on all
+ * shards; a renamed column keeps its own unless another column has taken the name.
+ */
+final class ColumnMatcher {
+    private final MirroredTable mirrored;
+    private final PublishedTable table;
+    private final @Nullable TableMapping previous;
+    private final List<TableBinding> peers;
+    private final Map<Integer, Integer> columnIds = new HashMap<>();
+
+    /** {@code previous} is null unless it maps the same relation to the same columns. */
+    ColumnMatcher(MirroredTable mirrored, PublishedTable table, @Nullable TableMapping previous) {
+        this.mirrored = mirrored;
+        this.table = table;
+        this.previous = previous;
+        peers = mirrored.listPeerBindings();
+    }
+
+    /** Returns the column id for each {@code attnum}, or 0 for an excluded column. It adds the columns that are missing. */
+    Map<Integer, Integer> matchColumns() {
+        for (PublishedColumn column : table.columns()) {
+            int namesakeId = mirrored.findVisibleColumnId(column.name());
+            if (getPreviousName(column).equals(column.name())
+                    && (namesakeId == 0 || namesakeId == getPreviousId(column))) {
+                claimColumn(column, getPreviousId(column));
+            }
+        }
+        listUnmatched().forEach(this::claimByName);
+        listUnmatched().forEach(column -> claimColumn(column, getPreviousId(column)));
+        listUnmatched().forEach(this::addColumn);
+        return columnIds;
+    }
+
+    /** Returns why the stored rows do not have the source's values in {@code column}, or null if they do. */
+    @Nullable
+    String findReloadCause(PublishedColumn column, ColumnSchema target) {
+        TableMapping old = Objects.requireNonNull(previous);
+        // Rows that were stored without a column show its default, which is right only if the source's have that value.
+        boolean isRight = old.source().findColumn(column.number()) != null
+                ? old.findFilledColumnId(column.number()) == target.id()
+                : !column.isComputed()
+                        && column.number()
+                                > old.source().columns().stream()
+                                        .mapToInt(PublishedColumn::number)
+                                        .max()
+                                        .orElse(0)
+                        && table.unpublishedNames().containsAll(old.source().unpublishedNames())
+                        && !old.staleColumnIds().contains(target.id())
+                        && !old.columnIds().containsValue(target.id())
+                        && Objects.equals(target.defaultText(), formatMissingValue(column, target.type()));
+        return isRight ? null : "its rows have other values than the mirrored column \"" + column.name() + "\"";
+    }
+
+    private void claimByName(PublishedColumn column) {
+        List<Integer> peerIds =
+                peers.stream().map(peer -> peer.findColumnId(column.name())).toList();
+        List<Integer> candidates = new ArrayList<>(peerIds);
+        candidates.addFirst(mirrored.findVisibleColumnId(column.name()));
+        candidates.add(mirrored.oldBinding.findColumnId(column.name()));
+        for (int columnId : candidates) {
+            // Taking over a column that only this source's other column filled would need a reload for nothing.
+            if (previous == null || !previous.columnIds().containsValue(columnId) || peerIds.contains(columnId)) {
+                claimColumn(column, columnId);
+            }
+        }
+        if (columnIds.containsKey(column.number())) {
+            mirrored.origin.excludedColumnNames.remove(column.name());
+        }
+    }
+
+    private void claimColumn(PublishedColumn column, int columnId) {
+        if (mirrored.findColumn(columnId) != null && !columnIds.containsValue(columnId)) {
+            columnIds.putIfAbsent(column.number(), columnId);
+        }
+    }
+
+    private void addColumn(PublishedColumn column) {
+        Set<String> excludedNames = mirrored.origin.excludedColumnNames;
+        if (excludedNames.contains(column.name()) || excludedNames.contains(getPreviousName(column))) {
+            excludedNames.add(column.name());
+            columnIds.put(column.number(), 0);
+            return;
+        }
+        int columnId = mirrored.addHiddenColumn(column.type(), formatMissingValue(column, column.type()));
+        columnIds.put(column.number(), columnId);
+        int previousId = getPreviousId(column);
+        // A shard that has not renamed the column yet has its values, but in another mirrored column.
+        mirrored.origin.bindings.replaceAll((_, binding) -> previousId == 0 || binding.findColumn(previousId) == null
+                ? binding
+                : binding.withReleasedColumnIds(Stream.concat(binding.releasedColumnIds().stream(), Stream.of(columnId))
+                        .collect(Collectors.toSet())));
+    }
+
+    private List<PublishedColumn> listUnmatched() {
+        return table.columns().stream()
+                .filter(column -> !columnIds.containsKey(column.number()))
+                .toList();
+    }
+
+    private int getPreviousId(PublishedColumn column) {
+        return previous == null ? 0 : previous.columnIds().getOrDefault(column.number(), 0);
+    }
+
+    private String getPreviousName(PublishedColumn column) {
+        PublishedColumn old = previous == null ? null : previous.source().findColumn(column.number());
+        return (old == null ? column : old).name();
+    }
+
+    /** Returns the value in the text that a mirrored column of {@code type} stores as its default. */
+    private static @Nullable String formatMissingValue(PublishedColumn column, DataType type) {
+        if (column.missingValue() == null || type.getStoredType().kind() == TypeKind.TEXT) {
+            return column.missingValue();
+        }
+        DataType inputType = column.type().equals(DataType.REAL) ? DataType.REAL : type;
+        return TextFormat.formatObject(
+                type, TextFormat.parseObject(inputType, column.missingValue(), ZoneOffset.UTC), ZoneOffset.UTC);
+    }
+}

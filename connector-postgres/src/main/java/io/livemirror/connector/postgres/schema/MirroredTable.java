@@ -1,0 +1,185 @@
+package io.livemirror.connector.postgres.schema;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.definition.ddl.TableEditor;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A mirrored table and its sources' bindings, while one source reconciles it. */
+final class MirroredTable {
+    final TableDefinition definition;
+    final TableEditor editor;
+    final TableOrigin.Builder origin;
+    /** The binding of the reconciling source before this edit. */
+    final TableBinding oldBinding;
+
+    private final Catalog catalog;
+    private final int sourceId;
+
+    MirroredTable(Catalog catalog, int tableId, int sourceId) {
+        this.catalog = catalog;
+        this.sourceId = sourceId;
+        definition = Objects.requireNonNull(catalog.tables().get(tableId));
+        editor = TableEditor.alterTable(definition);
+        origin = new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
+        oldBinding = origin.bindings.getOrDefault(sourceId, new TableBinding("", List.of(), Set.of(), Set.of(), null));
+        origin.createdStaged &= isStaged(sourceId);
+    }
+
+    /** Returns whether the reconciling source may change what queries see. A staged one may not. */
+    boolean isAlterable() {
+        return isActive(sourceId);
+    }
+
+    /** Returns the bindings that decide the definition, the reconciling source's first. */
+    List<TableBinding> listActiveBindings() {
+        return origin.bindings.entrySet().stream()
+                .filter(entry -> isActive(entry.getKey()))
+                .sorted(Comparator.comparing(entry -> entry.getKey() != sourceId))
+                .map(Map.Entry::getValue)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the bindings of the other sources. */
+    List<TableBinding> listPeerBindings() {
+        return origin.bindings.entrySet().stream()
+                .filter(entry -> entry.getKey() != sourceId)
+                .map(Map.Entry::getValue)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the columns of {@code bindings} that fill the column {@code columnId}. */
+    static List<TableBinding.Column> listBoundColumns(List<TableBinding> bindings, int columnId) {
+        return bindings.stream()
+                .map(binding -> binding.findColumn(columnId))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Nullable
+    ColumnSchema findColumn(int columnId) {
+        return editor.getColumns().stream()
+                .filter(column -> column.id() == columnId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the column that queries see and that the sources call {@code name}, or 0. */
+    int findVisibleColumnId(String name) {
+        return editor.getColumns().stream()
+                .filter(column ->
+                        !HiddenColumns.isHidden(column) && getSourceName(column).equals(name))
+                .mapToInt(ColumnSchema::id)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Returns the column that tells the rows of the table's children apart, or 0. */
+    int findMemberColumnId() {
+        return editor.getColumns().stream()
+                .filter(column -> column.name().equals(HiddenColumns.MEMBER_COLUMN_NAME))
+                .mapToInt(ColumnSchema::id)
+                .findFirst()
+                .orElse(0);
+    }
+
+    int addHiddenColumn(DataType type, @Nullable String defaultText) {
+        editor.addColumn(new ColumnSchema(0, HiddenColumns.formatName(0), type, true, defaultText));
+        int columnId = editor.getColumns().getLast().id();
+        editor.renameColumn(HiddenColumns.formatName(0), HiddenColumns.formatName(columnId));
+        return columnId;
+    }
+
+    /**
+     * Derives what queries see from the bindings. The first source that adds, renames or drops a column decides, but a
+     * dropped column is only hidden while another source fills it, because a later step of a migration can restore its name.
+     */
+    void updateVisibleColumns(Set<Integer> keyColumnIds) {
+        List<TableBinding> active = listActiveBindings();
+        List<TableBinding> all = origin.bindings.values().stream().distinct().toList();
+        Map<Integer, String> newNames = new LinkedHashMap<>();
+        for (ColumnSchema column : editor.getColumns()) {
+            int columnId = column.id();
+            boolean isReleased = active.stream()
+                    .anyMatch(binding -> binding.releasedColumnIds().contains(columnId));
+            List<TableBinding.Column> bound = listBoundColumns(active, columnId);
+            if ((isReleased || HiddenColumns.isHidden(column))
+                    && listBoundColumns(all, columnId).isEmpty()
+                    && !keyColumnIds.contains(columnId)) {
+                editor.dropColumn(column.name());
+            } else if (isReleased) {
+                hideColumn(column);
+            } else if (!bound.isEmpty() && isAlterable()) {
+                String name = bound.getFirst().name();
+                String followedName = origin.sourceColumnNames.computeIfAbsent(columnId, _ -> name);
+                if (HiddenColumns.isHidden(column)
+                        || (isNewlyNamed(columnId) && !name.equals(followedName))
+                        || bound.stream().noneMatch(other -> other.name().equals(followedName))) {
+                    hideColumn(column);
+                    newNames.put(columnId, name);
+                }
+            }
+        }
+        newNames.forEach(this::showColumn);
+        if (editor.getColumns().stream()
+                .anyMatch(column -> HiddenColumns.isHidden(column)
+                        && definition.shardKeyColumnIds().contains(column.id()))) {
+            editor.setShardKey(List.of());
+        }
+        origin.sourceColumnNames.keySet().removeIf(columnId -> findColumn(columnId) == null);
+        Set<Integer> columnIds =
+                editor.getColumns().stream().map(ColumnSchema::id).collect(Collectors.toSet());
+        origin.bindings.replaceAll((_, binding) -> binding.withReleasedColumnIds(
+                binding.releasedColumnIds().stream().filter(columnIds::contains).collect(Collectors.toSet())));
+    }
+
+    /** A column that the reconciling source has just given {@code name} takes it from another, which its sources then leave. */
+    private void showColumn(int columnId, String name) {
+        List<ColumnSchema> namesakes = editor.getColumns().stream()
+                .filter(column -> column.name().equals(name) || column.id() == findVisibleColumnId(name))
+                .toList();
+        if (namesakes.isEmpty() || isNewlyNamed(columnId)) {
+            namesakes.forEach(this::hideColumn);
+            editor.renameColumn(HiddenColumns.formatName(columnId), name);
+            origin.sourceColumnNames.put(columnId, name);
+        }
+    }
+
+    private boolean isNewlyNamed(int columnId) {
+        TableBinding.Column column =
+                Objects.requireNonNull(origin.bindings.get(sourceId)).findColumn(columnId);
+        return column != null && !oldBinding.columns().isEmpty() && oldBinding.findColumnId(column.name()) != columnId;
+    }
+
+    private void hideColumn(ColumnSchema column) {
+        if (!HiddenColumns.isHidden(column)) {
+            editor.renameColumn(column.name(), HiddenColumns.formatName(column.id()));
+        }
+    }
+
+    private String getSourceName(ColumnSchema column) {
+        return origin.sourceColumnNames.getOrDefault(column.id(), column.name());
+    }
+
+    private boolean isActive(int id) {
+        return origin.createdStaged || !isStaged(id);
+    }
+
+    private boolean isStaged(int id) {
+        return Objects.requireNonNull(catalog.sources().get(id)).staged();
+    }
+}

@@ -1,0 +1,254 @@
+package io.livemirror.connector.postgres.schema;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.ddl.SourceStatements;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches a source's published tables with the mirrored tables, in one edit of the catalog. A name decides before an OID,
+ * because the shards share only names. The first shard that renames a table renames the mirrored one.
+ */
+public final class PublicationReconciler {
+    private static final String UNPUBLISHED =
+            "it is no longer published; publish it again, drop the mirrored table, or run RELOAD TABLE to remove this source's rows";
+
+    /**
+     * What a source has read, and its state before that.
+     *
+     * @param mappings by the tables' names on the source
+     * @param reloadCounts gives the number of RELOAD TABLE statements so far for a mirrored table's id
+     * @param hasIrreplaceableRows tests whether a mirrored table can have rows of a source that cannot load them again
+     * @param nextMicros no lower than the timestamp of the log's transaction that will apply the results
+     */
+    public record Input(
+            int sourceId,
+            Publication publication,
+            MemberSizes sizes,
+            Map<String, TableMapping> mappings,
+            IntUnaryOperator reloadCounts,
+            IntPredicate hasIrreplaceableRows,
+            long nextMicros) {}
+
+    /** The new mapping, and why the rows must be loaded again, or null if they need not be. */
+    public record Result(TableMapping mapping, @Nullable String reloadCause) {}
+
+    private final Input input;
+    private final CatalogEditor editor;
+    private final Catalog base;
+    private final Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
+    private final Map<Integer, Integer> tableIdsByOid = new HashMap<>();
+    private final Set<Integer> claimedTableIds = new HashSet<>();
+    private final Map<String, Result> results = new TreeMap<>();
+
+    private PublicationReconciler(Input input, CatalogEditor editor) {
+        this.input = input;
+        this.editor = editor;
+        base = editor.getCatalog();
+        input.mappings.values().stream()
+                .filter(mapping -> !UNPUBLISHED.equals(mapping.problem()))
+                .forEach(mapping -> mappingsByOid.put(mapping.source().oid(), mapping));
+    }
+
+    /** Returns the results by the tables' names on the source. The source must remove its rows of any other mirrored table. */
+    public static Map<String, Result> reconcileTables(Input input, CatalogEditor editor) {
+        return new PublicationReconciler(input, editor).reconcile();
+    }
+
+    private Map<String, Result> reconcile() {
+        if (!base.sources().containsKey(input.sourceId)) {
+            throw new CancellationException("the source was dropped");
+        }
+        List<PublishedTable> tables = new ArrayList<>(input.publication.tables());
+        // Earlier releases mirrored these as tables of their own, which must stay current.
+        input.publication.partitions().stream()
+                .filter(this::isMirroredPartition)
+                .forEach(tables::add);
+        tables.forEach(table -> claimTable(table, isRenamed(table) ? 0 : getPreviousTableId(table)));
+        tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByName);
+        tables.forEach(table -> claimTable(table, getPreviousTableId(table)));
+        // Renames come first, because they free names.
+        tables.sort(Comparator.comparing(table -> !tableIdsByOid.containsKey(table.oid())));
+        tables.forEach(table -> results.put(table.formatName(), reconcileTable(table)));
+        input.mappings.forEach((name, mapping) -> {
+            if (!results.containsKey(name)) {
+                handleUnpublished(name, mapping);
+            }
+        });
+        releaseOtherTables();
+        return results;
+    }
+
+    private boolean isMirroredPartition(PublishedTable table) {
+        TableMapping previous = mappingsByOid.get(table.oid());
+        return base.findTable(table.schemaName(), table.name()) != null
+                && (previous == null || previous.source().membership().equals(table.membership()));
+    }
+
+    private boolean isRenamed(PublishedTable table) {
+        TableMapping previous = mappingsByOid.get(table.oid());
+        return previous != null && !previous.source().formatName().equals(table.formatName());
+    }
+
+    private int getPreviousTableId(PublishedTable table) {
+        TableMapping previous = mappingsByOid.get(table.oid());
+        return previous == null ? 0 : findCurrentTableId(previous);
+    }
+
+    /** Another source can have replaced the mirrored table. */
+    private int findCurrentTableId(TableMapping mapping) {
+        return base.tables().containsKey(mapping.tableId())
+                ? mapping.tableId()
+                : findTableIds(mapping.source()).getOrDefault(input.sourceId, 0);
+    }
+
+    private SortedMap<Integer, Integer> findTableIds(PublishedTable table) {
+        return base.bindings().findTableIds(table.formatName(), base.sources().keySet());
+    }
+
+    private void claimByName(PublishedTable table) {
+        Collection<Integer> boundIds = findTableIds(table).values();
+        TableDefinition namesake = base.findTable(table.schemaName(), table.name());
+        int namesakeId = namesake == null ? 0 : namesake.schema().id();
+        claimTable(table, boundIds.contains(namesakeId) ? namesakeId : 0);
+        boundIds.forEach(tableId -> claimTable(table, tableId));
+        claimTable(table, namesakeId);
+    }
+
+    private void claimTable(PublishedTable table, int tableId) {
+        if (base.tables().containsKey(tableId)
+                && !tableIdsByOid.containsKey(table.oid())
+                && claimedTableIds.add(tableId)) {
+            tableIdsByOid.put(table.oid(), tableId);
+        }
+    }
+
+    private Result reconcileTable(PublishedTable table) {
+        TableMapping previous = mappingsByOid.get(table.oid());
+        Integer tableId = tableIdsByOid.get(table.oid());
+        if (tableId == null) {
+            if (isDropped(table, previous)) {
+                return new Result(TableMapping.createUnmirrored(table, null), null);
+            }
+            try {
+                tableId = createTable(table, previous);
+            } catch (LivemirrorException exception) {
+                return new Result(TableMapping.createUnmirrored(table, exception.getMessage()), null);
+            }
+        }
+        boolean wasMember = previous == null
+                ? isMember(table, input.mappings.values().stream().map(TableMapping::source))
+                : previous.wasMember();
+        return new TableReconciler(input, editor, tableId, table).reconcileTable(previous, wasMember);
+    }
+
+    /** A table that an operator has dropped stays dropped under a new name too. */
+    private boolean isDropped(PublishedTable table, @Nullable TableMapping previous) {
+        Map<String, Set<String>> dropped = base.bindings().droppedTables();
+        Set<String> formerExclusions =
+                previous == null ? null : dropped.get(previous.source().formatName());
+        if (formerExclusions != null) {
+            editor.setBindings(editor.getBindings().withDroppedTable(table.formatName(), formerExclusions));
+        }
+        return formerExclusions != null || dropped.containsKey(table.formatName());
+    }
+
+    private int createTable(PublishedTable table, @Nullable TableMapping previous) {
+        if (table.keyProblem() != null && !table.hasPublishedKey()) {
+            throw new LivemirrorException(SqlState.INVALID_TABLE_DEFINITION, "it " + table.keyProblem());
+        }
+        int tableId = SourceStatements.createPublishedTable(editor, table.createSchema(), isStaged())
+                .schema()
+                .id();
+        TableOrigin.Builder origin =
+                new TableOrigin.Builder(editor.getBindings().getOrigin(tableId), base);
+        // These sources keep the table's rows in another mirrored table until they run the same migration.
+        origin.awaitedSourceIds.addAll(findTableIds(table).keySet());
+        if (previous != null) {
+            origin.awaitedSourceIds.addAll(findTableIds(previous.source()).keySet());
+            origin.excludedColumnNames.addAll(
+                    base.bindings().getOrigin(findCurrentTableId(previous)).excludedColumnNames());
+        }
+        for (TableMapping parent : input.mappings.values()) {
+            if (isMember(table, Stream.of(parent.source()))) {
+                origin.excludedColumnNames.addAll(
+                        base.bindings().getOrigin(findCurrentTableId(parent)).excludedColumnNames());
+            }
+        }
+        editor.putOrigin(tableId, origin.build());
+        return tableId;
+    }
+
+    private void handleUnpublished(String name, TableMapping mapping) {
+        int tableId = findCurrentTableId(mapping);
+        if (tableId == 0 || !claimedTableIds.add(tableId)) {
+            return;
+        }
+        TableOrigin.Builder origin =
+                new TableOrigin.Builder(editor.getBindings().getOrigin(tableId), base);
+        // Partition rotation leaves a table alone for a moment, before it is attached or after it is detached.
+        if (mapping.wasMember()
+                || isMember(
+                        mapping.source(),
+                        Stream.concat(
+                                input.publication.tables().stream(),
+                                input.mappings.values().stream().map(TableMapping::source)))) {
+            if (origin.bindings.keySet().equals(Set.of(input.sourceId)) && !input.hasIrreplaceableRows.test(tableId)) {
+                TableReplacement.removeUnreferencedTable(editor, tableId);
+            }
+        } else if (input.reloadCounts.applyAsInt(tableId) == mapping.reloadCount()) {
+            origin.bindings.put(input.sourceId, new TableBinding(name, List.of(), Set.of(), Set.of(), UNPUBLISHED));
+            editor.putOrigin(tableId, origin.build());
+            results.put(name, new Result(mapping.withProblem(tableId, UNPUBLISHED), null));
+        }
+    }
+
+    /** Removes the source from each table that it does not fill. */
+    private void releaseOtherTables() {
+        Set<Integer> mappedIds = results.values().stream()
+                .map(result -> result.mapping.tableId())
+                .collect(Collectors.toSet());
+        editor.getBindings().origins().forEach((tableId, stored) -> {
+            if (!mappedIds.contains(tableId)) {
+                TableOrigin.Builder origin = new TableOrigin.Builder(stored, base);
+                origin.validFromMicros.remove(input.sourceId, TableOrigin.UNSEEN);
+                if (origin.bindings.remove(input.sourceId) != null) {
+                    origin.validFromMicros.put(input.sourceId, input.nextMicros);
+                }
+                editor.putOrigin(tableId, origin.build());
+            }
+        });
+    }
+
+    private boolean isStaged() {
+        return Objects.requireNonNull(base.sources().get(input.sourceId)).staged();
+    }
+
+    private static boolean isMember(PublishedTable table, Stream<PublishedTable> parents) {
+        return parents.anyMatch(
+                parent -> parent.hierarchy().members().containsKey(Integer.toUnsignedLong(table.oid())));
+    }
+}

@@ -1,0 +1,57 @@
+package io.livemirror.connector.postgres.schema;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.PostgresOrigin;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.cluster.catalog.ViewDefinition;
+
+/** Replaces a mirrored table whose stored rows cannot follow a change, and keeps everything that refers to it. */
+final class TableReplacement {
+    private TableReplacement() {}
+
+    /** Removes the table {@code oldId}, and makes its views, grants and reload counts refer to {@code newId}. */
+    static void moveReferences(CatalogEditor editor, int oldId, int newId) {
+        Catalog catalog = editor.getCatalog();
+        for (ViewDefinition view : catalog.views().values()) {
+            editor.putView(view.withReferencedRelationIds(view.referencedRelationIds().stream()
+                    .map(id -> id == oldId ? newId : id)
+                    .toList()));
+        }
+        for (RoleDefinition role : catalog.roles().values()) {
+            editor.putRole(role.withGrants(role.grants().stream()
+                    .map(grant ->
+                            grant.objectId() == oldId ? new Grant(grant.privilege(), newId, grant.columnIds()) : grant)
+                    .toList()));
+        }
+        for (SourceDefinition source : catalog.sources().values()) {
+            PostgresOrigin origin = source.postgres();
+            if (origin != null) {
+                for (int count = origin.reloadCounts().getOrDefault(oldId, 0); count > 0; count--) {
+                    origin = origin.withReload(newId);
+                }
+                editor.putSource(source.withPostgres(origin));
+            }
+        }
+        removeTable(editor, oldId);
+    }
+
+    static void removeUnreferencedTable(CatalogEditor editor, int tableId) {
+        Catalog catalog = editor.getCatalog();
+        if (catalog.views().values().stream()
+                        .noneMatch(view -> view.referencedRelationIds().contains(tableId))
+                && catalog.roles().values().stream()
+                        .flatMap(role -> role.grants().stream())
+                        .noneMatch(grant -> grant.objectId() == tableId)) {
+            removeTable(editor, tableId);
+        }
+    }
+
+    private static void removeTable(CatalogEditor editor, int tableId) {
+        editor.removeObject(tableId);
+        editor.putOrigin(tableId, TableOrigin.EMPTY);
+    }
+}

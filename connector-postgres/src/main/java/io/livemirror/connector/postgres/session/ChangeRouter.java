@@ -1,0 +1,221 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.connector.postgres.decode.ChangeDecoder;
+import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.postgres.schema.MemberConditions;
+import io.livemirror.connector.postgres.session.StreamedRelation.Target;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.postgres.source.XidSnapshot;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Passes each change of the stream to the mirrored tables that include its relation. Callers hold the lock. */
+final class ChangeRouter {
+    private static final ByteBuffer NO_BODY = ByteBuffer.allocate(0);
+
+    private final ConnectorContext context;
+    private final FollowedTables tables;
+    private final SchemaWatcher watcher;
+    private final SessionScope scope;
+    private final MessageQueue messages;
+    private final Int2ObjectHashMap<StreamedRelation> relations = new Int2ObjectHashMap<>();
+    /** The relations with changes that a query of the mirror may not see yet. */
+    private final IntHashSet recentlyChangedOids = new IntHashSet();
+
+    private boolean hasHeartbeat;
+    private @Nullable StreamedRelation lastDescribed;
+    private @Nullable SourceConnection evaluationConnection;
+
+    ChangeRouter(
+            ConnectorContext context,
+            FollowedTables tables,
+            SchemaWatcher watcher,
+            SessionScope scope,
+            MessageQueue messages) {
+        this.context = context;
+        this.tables = tables;
+        this.watcher = watcher;
+        this.scope = scope;
+        this.messages = messages;
+    }
+
+    void readRelation(ByteBuffer message) {
+        lastDescribed = new StreamedRelation(message);
+        relations.put(lastDescribed.oid, lastDescribed);
+    }
+
+    void recordHeartbeat() {
+        hasHeartbeat = true;
+        recentlyChangedOids.clear();
+    }
+
+    /** Applies an Insert, Update or Delete message of transaction {@code xid}. */
+    void applyChange(int xid, byte type, ByteBuffer message) throws SQLException, IOException, InterruptedException {
+        StreamedRelation relation = getCheckedRelation(xid, message.getInt());
+        // A change that is sent under its root's name follows a description of its partition, if that is new to the
+        // stream.
+        StreamedRelation partition = relation.equals(lastDescribed) ? null : lastDescribed;
+        lastDescribed = null;
+        recentlyChangedOids.add(relation.oid);
+        for (Target target : relation.getTargets(tables)) {
+            FollowedTable table = target.table();
+            if (partition != null && !partition.isPartitionOf(table.mapping.source())) {
+                deliverChange(table, null, xid, type, NO_BODY);
+            }
+            if (table.load != null || table.mapping.isLoaded()) {
+                ByteBuffer body =
+                        target.generated() == null ? message.duplicate() : evaluateChange(target, xid, type, message);
+                if (body != null) {
+                    deliverChange(table, target.decoder(), xid, type, body);
+                }
+            }
+        }
+    }
+
+    /** Fails the tables of a change that the stream could not read. */
+    void rejectChange(int xid, ByteBuffer message) throws SQLException, InterruptedException {
+        List<FollowedTable> failed = tables.findTables(getCheckedRelation(xid, message.getInt()).oid);
+        String cause = RowShape.readString(message);
+        lastDescribed = null;
+        failed.forEach(table -> tables.failTable(table, cause));
+    }
+
+    void applyTruncation(int xid, ByteBuffer message) throws SQLException, IOException, InterruptedException {
+        Set<Long> oids = new HashSet<>();
+        int count = message.getInt();
+        message.get();
+        for (; count > 0; count--) {
+            oids.add(Integer.toUnsignedLong(getCheckedRelation(xid, message.getInt()).oid));
+        }
+        lastDescribed = null;
+        for (FollowedTable table : oids.stream()
+                .flatMap(oid -> tables.findTables(oid.intValue()).stream())
+                .distinct()
+                .toList()) {
+            Set<Long> streamedOids = table.mapping.source().getStreamedOids();
+            if (table.load != null) {
+                // The load's lock keeps a TRUNCATE out while it copies, so this one is nearly always in its snapshot.
+                deliverChange(table, null, xid, (byte) 'T', NO_BODY);
+            } else if (table.mapping.isLoaded() && oids.containsAll(streamedOids)) {
+                tables.log.getTransaction().truncate(Objects.requireNonNull(table.schema));
+            } else if (table.mapping.isLoaded()) {
+                truncateMembers(
+                        table, oids.stream().filter(streamedOids::contains).toList());
+            }
+        }
+    }
+
+    private void truncateMembers(FollowedTable table, List<Long> oids) {
+        StringJoiner conditions = new StringJoiner(" OR ");
+        for (long oid : oids) {
+            String condition = MemberConditions.formatCondition(table.mapping, table.mapping.source(), oid);
+            if (condition == null || !hasHeartbeat || recentlyChangedOids.contains((int) oid)) {
+                tables.invalidateTable(
+                        table, "a partition or a child was truncated, and its rows cannot be identified");
+                return;
+            }
+            conditions.add(condition);
+        }
+        tables.purger.deleteRows(table, conditions.toString());
+    }
+
+    private StreamedRelation getCheckedRelation(int xid, int oid) throws SQLException, InterruptedException {
+        StreamedRelation relation = relations.get(oid);
+        if (relation == null) {
+            throw new LivemirrorException(
+                    SqlState.PROTOCOL_VIOLATION, "a change to relation " + oid + " precedes its Relation message");
+        }
+        if (!relation.isChecked) {
+            // The source repeats the Relation message after any DDL on the table, also DDL that keeps its shape.
+            watcher.includeTransaction(xid);
+            relation.isChecked = true;
+        }
+        return relation;
+    }
+
+    private void deliverChange(
+            FollowedTable table, @Nullable ChangeDecoder decoder, int xid, byte type, ByteBuffer body)
+            throws IOException {
+        if (table.load != null) {
+            table.load.deferChange(new ChangeSpool.Change(xid, decoder, type, body));
+        } else if (table.mapping.isLoaded() && decoder == null) {
+            tables.invalidateTable(
+                    table,
+                    "a change has columns, a key or a partition that existed only between two readings of the catalog");
+        } else if (table.mapping.isLoaded() && decoder != null) {
+            try {
+                decoder.decodeChange(type, body, tables.log.getTransaction());
+            } catch (LivemirrorException exception) {
+                tables.failTable(table, exception.getMessage());
+            }
+        }
+    }
+
+    /** Returns the change with its generated values, or null if the table has failed. */
+    private @Nullable ByteBuffer evaluateChange(Target target, int xid, byte type, ByteBuffer body)
+            throws SQLException, InterruptedException {
+        if (type == 'D') {
+            return body.duplicate();
+        }
+        if (target.evaluatedBodies().isEmpty()) {
+            List<GeneratedColumns.Change> changes = listNextChanges(new GeneratedColumns.Change(xid, type, body));
+            SourceConnection connection = getEvaluationConnection();
+            try {
+                target.evaluatedBodies()
+                        .addAll(Objects.requireNonNull(target.generated())
+                                .appendValues(changes, connection, this::waitUntilVisible));
+            } catch (SQLException | LivemirrorException failure) {
+                // A lost connection throws here, and ends the session instead of the table.
+                connection.execute("SELECT");
+                tables.failTable(target.table(), SourceSession.describeFailure(context, failure));
+            }
+        }
+        return target.evaluatedBodies().poll();
+    }
+
+    /** Returns {@code first}, and the relation's next inserts and updates that have the same shape. */
+    private List<GeneratedColumns.Change> listNextChanges(GeneratedColumns.Change first) throws SQLException {
+        int oid = first.body().getInt(first.body().position() - Integer.BYTES);
+        int xid = first.xid();
+        List<GeneratedColumns.Change> changes = new ArrayList<>(List.of(first));
+        for (ByteBuffer next : messages.peekMessages()) {
+            ByteBuffer message = next.duplicate();
+            byte type = message.get();
+            if (type == 'B') {
+                xid = message.getInt(message.position() + 2 * Long.BYTES);
+            } else if ((type == 'I' || type == 'U') && message.getInt() == oid) {
+                changes.add(new GeneratedColumns.Change(xid, type, message));
+            } else if (type == 'R' && message.getInt() == oid) {
+                break;
+            }
+        }
+        return changes;
+    }
+
+    private void waitUntilVisible(Set<Integer> xids) throws SQLException, InterruptedException {
+        while (!xids.stream().allMatch(XidSnapshot.read(getEvaluationConnection())::includesTransaction)) {
+            scope.sleepNanos(SchemaWatcher.VISIBILITY_POLL_NANOS);
+        }
+    }
+
+    private SourceConnection getEvaluationConnection() throws SQLException {
+        if (evaluationConnection == null) {
+            evaluationConnection = scope.addResource(context.server().connect(SourceServer.Purpose.CONTROL));
+            evaluationConnection.execute("SET lock_timeout = '1s'");
+        }
+        return evaluationConnection;
+    }
+}

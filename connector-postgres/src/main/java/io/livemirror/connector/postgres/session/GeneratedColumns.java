@@ -1,0 +1,204 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.connector.postgres.decode.TextTuple;
+import io.livemirror.connector.postgres.schema.TableMapping.Layout;
+import io.livemirror.connector.postgres.source.CopyStream;
+import io.livemirror.connector.postgres.source.PublishedColumn;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Has the source evaluate the generated columns that its stream omits, for many changes in one query. */
+final class GeneratedColumns {
+    /** A domain is replaced by its base type, so that no CHECK runs. */
+    private static final String COLUMNS_QUERY = """
+            WITH RECURSIVE typed AS (
+                SELECT attrelid, attnum, attname, attcollation, atttypid AS type_oid, atttypmod AS type_modifier
+                FROM pg_attribute WHERE attrelid = ?::int4::oid AND attnum > 0 AND NOT attisdropped
+                UNION ALL
+                SELECT attrelid, attnum, attname, attcollation, typbasetype, typtypmod
+                FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype = 'd')
+            SELECT attnum, quote_ident(attname), format_type(type_oid, type_modifier),
+                   CASE WHEN attcollation = 0 THEN '' ELSE ' COLLATE ' || attcollation::regcollation END,
+                   ARRAY(SELECT DISTINCT pg_get_expr(f.adbin, f.adrelid) FROM pg_attribute m
+                         JOIN pg_attrdef f ON f.adrelid = m.attrelid AND f.adnum = m.attnum
+                         WHERE m.attrelid = ANY (?::int8[]::oid[]) AND m.attname = typed.attname AND m.attgenerated <> ''),
+                   ARRAY(SELECT DISTINCT v[1]::int FROM pg_attrdef f, regexp_matches(f.adbin::text, ':varattno (\\d+)', 'g') v
+                         WHERE f.adrelid = attrelid AND f.adnum = attnum)
+            FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype <> 'd'""";
+
+    /** An Insert or Update message of transaction {@code xid}, positioned after the relation's OID. */
+    record Change(int xid, byte type, ByteBuffer body) {}
+
+    private record Column(
+            String name, String type, String collateClause, List<String> expressions, List<Integer> inputNumbers) {}
+
+    private final PublishedTable table;
+    private final List<PublishedColumn> outputs;
+    private final Layout layout;
+    private final TextTuple oldTuple;
+    private final TextTuple tuple;
+    private final Map<Integer, Column> columns = new HashMap<>();
+    private final SortedSet<Integer> inputNumbers = new TreeSet<>();
+    private final Set<Integer> lookupXids = new HashSet<>();
+
+    GeneratedColumns(PublishedTable table, List<PublishedColumn> outputs, Layout layout) {
+        this.table = table;
+        this.outputs = outputs;
+        this.layout = layout;
+        oldTuple = new TextTuple(layout.columnNumbers().size());
+        tuple = new TextTuple(layout.columnNumbers().size());
+    }
+
+    /** Returns the body of each change, followed by a TupleData of the generated values. */
+    List<ByteBuffer> appendValues(List<Change> changes, SourceConnection connection, XidWaiter waiter)
+            throws SQLException, InterruptedException {
+        if (columns.isEmpty()) {
+            readColumns(connection);
+        }
+        StringJoiner rows = new StringJoiner(", ");
+        List<BitSet> unchangedOutputs = new ArrayList<>();
+        lookupXids.clear();
+        for (Change change : changes) {
+            unchangedOutputs.add(new BitSet());
+            rows.add(formatRow(unchangedOutputs.size(), change, unchangedOutputs.getLast()));
+        }
+        if (!lookupXids.isEmpty()) {
+            waiter.waitUntilVisible(lookupXids);
+        }
+        CopyStream copy = connection.startCopy(formatQuery(rows.toString()));
+        TextTuple values = new TextTuple(outputs.size());
+        List<ByteBuffer> bodies = new ArrayList<>();
+        for (byte[] line = copy.readRow(); line != null; line = copy.readRow()) {
+            values.readCopyLine(line);
+            bodies.add(values.appendTo(changes.get(bodies.size()).body, unchangedOutputs.get(bodies.size())));
+        }
+        return bodies;
+    }
+
+    /** Blocks until the source's other sessions see transactions that the stream has delivered. */
+    @FunctionalInterface
+    interface XidWaiter {
+        void waitUntilVisible(Set<Integer> xids) throws SQLException, InterruptedException;
+    }
+
+    private void readColumns(SourceConnection connection) throws SQLException {
+        connection
+                .queryRows(
+                        COLUMNS_QUERY,
+                        row -> Map.entry(
+                                row.getInt(1),
+                                new Column(
+                                        row.getString(2),
+                                        row.getString(3),
+                                        row.getString(4),
+                                        List.of((String[]) row.getArray(5).getArray()),
+                                        List.of((Integer[]) row.getArray(6).getArray()))),
+                        table.oid(),
+                        table.listRelationOids())
+                .forEach(entry -> columns.put(entry.getKey(), entry.getValue()));
+        for (PublishedColumn output : outputs) {
+            Column column = getColumn(output.number());
+            inputNumbers.addAll(column.inputNumbers);
+            if (column.expressions.size() != 1 || !layout.columnNumbers().containsAll(inputNumbers)) {
+                columns.clear();
+                throw new LivemirrorException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "generated column \"%s\" does not have one expression over published columns in all its partitions or children; give it one, or drop the mirrored column"
+                                .formatted(output.name()));
+            }
+        }
+    }
+
+    /** Returns a row of VALUES: its number, whether each output is evaluated, and the inputs. */
+    private String formatRow(int rowNumber, Change change, BitSet unchangedOutputs) {
+        boolean hasOldTuple = TextTuple.readChange(change.type, change.body.duplicate(), oldTuple, tuple);
+        StringJoiner row = new StringJoiner(", ", "(", ")").add(Integer.toString(rowNumber));
+        Set<Integer> neededNumbers = new HashSet<>();
+        for (int index = 0; index < outputs.size(); index++) {
+            List<Integer> numbers = getColumn(outputs.get(index).number()).inputNumbers;
+            // An earlier lookup by the old key has missed the row if its key has changed since.
+            boolean isUnchanged =
+                    !hasOldTuple && !numbers.isEmpty() && numbers.stream().allMatch(this::isUnchanged);
+            unchangedOutputs.set(index, isUnchanged);
+            neededNumbers.addAll(isUnchanged ? List.of() : numbers);
+            row.add(Boolean.toString(!isUnchanged));
+        }
+        for (int number : inputNumbers) {
+            if (isUnchanged(number) && neededNumbers.contains(number)) {
+                lookupXids.add(change.xid);
+                row.add(formatLookup(number));
+            } else {
+                row.add(formatLiteral(number));
+            }
+        }
+        return row.toString();
+    }
+
+    /** An update does not send a large value that it left unchanged. If the row has changed again, that change follows. */
+    private String formatLookup(int number) {
+        if (table.hierarchy().hasMemberKeys()) {
+            throw new LivemirrorException(
+                    SqlState.DATA_EXCEPTION,
+                    "an update omitted a large value that a generated column needs; set REPLICA IDENTITY FULL");
+        }
+        return table.listKeyColumns().stream()
+                .map(key -> getColumn(key.number()).name + " = " + formatLiteral(key.number()))
+                .collect(Collectors.joining(
+                        " AND ",
+                        "(SELECT %s FROM %s WHERE ".formatted(getColumn(number).name, table.formatRelation()),
+                        ")"));
+    }
+
+    private String formatLiteral(int number) {
+        String text = tuple.findText(layout.columnNumbers().indexOf(number));
+        return (text == null ? "NULL" : "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'") + "::"
+                + getColumn(number).type;
+    }
+
+    private String formatQuery(String rows) {
+        StringJoiner items = new StringJoiner(", ");
+        StringJoiner inputs = new StringJoiner(", ").add("column1 AS \".number\"");
+        int position = 1;
+        for (PublishedColumn output : outputs) {
+            Column column = getColumn(output.number());
+            inputs.add("column%1$d AS \".%1$d\"".formatted(++position));
+            items.add("CASE WHEN \".%d\" THEN (%s)::%s END"
+                    .formatted(position, column.expressions.getFirst(), column.type));
+        }
+        for (int number : inputNumbers) {
+            inputs.add(
+                    "column%d%s AS %s".formatted(++position, getColumn(number).collateClause, getColumn(number).name));
+        }
+        return "COPY (SELECT %s FROM (SELECT %s FROM (VALUES %s) v) i ORDER BY \".number\") TO STDOUT"
+                .formatted(items, inputs, rows);
+    }
+
+    private boolean isUnchanged(int number) {
+        return tuple.isUnchanged(layout.columnNumbers().indexOf(number));
+    }
+
+    private Column getColumn(int number) {
+        Column column = columns.get(number);
+        if (column == null) {
+            columns.clear();
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE, "a generated column was dropped while it was being evaluated");
+        }
+        return column;
+    }
+}

@@ -1,0 +1,42 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.connector.postgres.source.ReplicationStream;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/** The messages of the replication stream, with a view of those that follow the current one. */
+final class MessageQueue {
+    private static final int MAX_MESSAGE_COUNT = 4096;
+    private static final int MAX_BYTE_COUNT = 4 << 20;
+    /** A heartbeat that arrives sooner is part of a backlog, so reading on adds no lag. */
+    private static final long MIN_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final ReplicationStream stream;
+    private final Queue<ByteBuffer> messages = new ArrayDeque<>();
+
+    MessageQueue(ReplicationStream stream) {
+        this.stream = stream;
+    }
+
+    ByteBuffer readMessage() throws SQLException {
+        return messages.isEmpty() ? stream.readMessage() : messages.remove();
+    }
+
+    /** Returns the next messages, which the caller must not modify. It can block until the next heartbeat. */
+    Iterable<ByteBuffer> peekMessages() throws SQLException {
+        long startNanos = System.nanoTime();
+        boolean isComplete = !messages.isEmpty();
+        for (long byteCount = 0; !isComplete; ) {
+            ByteBuffer message = stream.readMessage();
+            messages.add(message);
+            byteCount += message.remaining();
+            isComplete = messages.size() == MAX_MESSAGE_COUNT
+                    || byteCount >= MAX_BYTE_COUNT
+                    || (message.get(message.position()) == 'M' && System.nanoTime() - startNanos > MIN_READ_NANOS);
+        }
+        return messages;
+    }
+}

@@ -1,0 +1,78 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.connector.postgres.schema.Purge;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.protocol.change.ChangeRow;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Deletes the rows of a removed partition by their keys, so that its table stays online. Each {@link Purge} runs when the
+ * catalog shows the removal, and again when the stream reaches that point, for the rows that were still on their way.
+ * Callers hold the lock.
+ */
+final class RowPurger {
+    private final ConnectorContext context;
+    private final FollowedTables tables;
+
+    RowPurger(ConnectorContext context, FollowedTables tables) {
+        this.context = context;
+        this.tables = tables;
+    }
+
+    /** Deletes, in the open transaction, the rows that match {@code condition} as of the last heartbeat. */
+    void deleteRows(FollowedTable table, String condition) {
+        TableSchema schema = Objects.requireNonNull(table.schema);
+        int[] columnIndexes = schema.findKeyColumnIndexes();
+        ChangeRow key = new ChangeRow(schema);
+        readKeys(table, "WHERE " + condition, batch -> {
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                key.clear();
+                for (int index = 0; index < columnIndexes.length; index++) {
+                    DataType type = schema.columns().get(columnIndexes[index]).type();
+                    byte[] text = TextFormat.format(type, batch.columns()[index], rowIndex, ZoneOffset.UTC);
+                    key.setText(columnIndexes[index], new String(text, StandardCharsets.UTF_8));
+                }
+                tables.log.getTransaction().delete(key);
+            }
+        });
+    }
+
+    /** Completes the purges at or before {@code lsn}. Each earlier transaction has been made visible by a heartbeat. */
+    void completePurges(FollowedTable table, long lsn) {
+        List<Purge> purges = table.mapping.purges();
+        tables.setMapping(
+                table,
+                table.mapping.withPurges(
+                        purges.stream().filter(purge -> purge.lsn() > lsn).toList()));
+        for (Purge purge : purges) {
+            if (purge.lsn() <= lsn) {
+                readKeys(
+                        table,
+                        "WHERE (%s) AND (%s) LIMIT 1".formatted(purge.condition(), purge.overlapCondition()),
+                        _ -> tables.invalidateTable(
+                                table, "rows can belong to a removed partition or to its successor"));
+                deleteRows(table, purge.condition());
+            }
+        }
+    }
+
+    private void readKeys(FollowedTable table, String clauses, Consumer<Batch> consumer) {
+        try {
+            if (table.mapping.isLoaded() && table.schema != null) {
+                context.mirror()
+                        .readKeys(table.schema, context.sourceName(), clauses, tables.getHeartbeatMicros(), consumer);
+            }
+        } catch (LivemirrorException exception) {
+            tables.invalidateTable(
+                    table, "reading the keys of a removed partition failed with " + exception.getSqlState());
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Migrations that reach one shard after the other, staged sources, and an operator's DDL on the mirror. */
+class ShardMigrationTest extends TwoShardTestBase {
+    private static final String CREATE_TABLES = """
+            CREATE TABLE item (id int PRIMARY KEY, amount int, email text, at timestamp);
+            CREATE TABLE person (id int PRIMARY KEY); INSERT INTO person VALUES (1);
+            INSERT INTO item SELECT i, i, 'mail', timestamp '2027-01-06' + i * interval '1 hour' FROM generate_series(1, 10) i""";
+
+    @BeforeEach
+    void mirrorTables() throws Exception {
+        mirrorShards(CREATE_TABLES);
+    }
+
+    @Test
+    void renamedTableAndNewTimeZoneTypeNeedNoLoad() throws Exception {
+        runWithoutLoads(() -> {
+            for (Shard migrated : shards) {
+                migrated.execute(
+                        "SET TimeZone = 'UTC'; ALTER TABLE item ALTER at TYPE timestamptz; ALTER TABLE item RENAME TO article");
+                second.execute("UPDATE %s SET at = at".formatted(migrated.equals(second) ? "article" : "item"));
+                assertThat(queryShards(
+                                "SELECT count(*), max(at) = '2027-01-06 10:00+00', pg_typeof(max(at)) FROM article"))
+                        .containsExactly("20|t|timestamp with time zone");
+            }
+        });
+        assertThat(cluster.queryRows(TABLE_NAMES_QUERY)).containsExactlyInAnyOrder("article", "person");
+    }
+
+    @Test
+    void tableThatTakesOverARenamedOneIsCompleteOrFails() throws Exception {
+        String migration = "ALTER TABLE item RENAME TO archive; CREATE TABLE item (LIKE archive INCLUDING ALL)";
+        shard.execute(migration);
+        assertAllEqualAfterLoad("TABLE item");
+        assertThatThrownBy(() -> queryShards("TABLE archive"))
+                .hasMessageContaining("run that migration on this source too");
+        second.execute(migration);
+        assertAllEqualAfterLoad("TABLE archive");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void columnThatTakesTheNameOfARenamedOneHasEachShardsValues(boolean isOneTransaction) throws Exception {
+        String rename = "ALTER TABLE item RENAME amount TO old_amount";
+        String addition = "ALTER TABLE item ADD amount int DEFAULT 100";
+        if (isOneTransaction) {
+            shard.execute(rename + "; " + addition);
+        } else {
+            shard.execute(rename);
+            assertThat(queryShards("SELECT sum(old_amount) FROM item")).containsExactly("110");
+            shard.execute(addition);
+        }
+        assertAllEqualAfterLoad("SELECT id, amount FROM item");
+        assertThatThrownBy(() -> queryShards("SELECT old_amount FROM item")).hasMessageContaining("does not exist");
+        second.execute(rename + "; " + addition);
+        assertEqualAfterLoad(second, "SELECT id, amount, old_amount FROM item");
+        assertEqualAfterLoad(shard, "SELECT id, amount, old_amount FROM item");
+    }
+
+    @Test
+    void backfilledColumnAndKeyReplaceTheOldOnes() throws Exception {
+        for (Shard migrated : shards) {
+            for (String script : List.of(
+                    "ALTER TABLE item ADD cents bigint, ADD new_id bigint",
+                    "UPDATE item SET cents = amount * 100, new_id = id",
+                    "ALTER TABLE item DROP amount",
+                    "ALTER TABLE item RENAME cents TO amount",
+                    "ALTER TABLE item DROP id, ADD PRIMARY KEY (new_id); ALTER TABLE item RENAME new_id TO id",
+                    "INSERT INTO item (id, amount) VALUES (5000000000, 6000000000)")) {
+                migrated.execute(script);
+                assertAllEqualAfterLoad("SELECT id, email FROM item");
+            }
+            assertAllEqualAfterLoad("SELECT id, amount FROM item");
+            assertThat(queryShards("SELECT * FROM item WHERE id = 5000000000"))
+                    .contains("5000000000|6000000000|null|null");
+        }
+    }
+
+    @Test
+    void differentTypeFailsOnlyItsColumnUntilTheLastShardMigrates() throws Exception {
+        cluster.execute("CREATE ROLE reader; GRANT SELECT ON item TO reader");
+        shard.execute("ALTER TABLE item ALTER amount TYPE text");
+        assertAllEqualAfterLoad("SELECT id, email FROM item");
+        assertThatThrownBy(() -> queryShards("TABLE item"))
+                .hasMessageContaining("run the same migration on the other sources");
+        second.execute("ALTER TABLE item ALTER amount TYPE text");
+        assertAllEqualAfterLoad("TABLE item");
+        assertThat(queryShards("SELECT has_table_privilege('reader', 'item', 'SELECT')"))
+                .containsExactly("t");
+    }
+
+    @Test
+    void recreatedTableIsNeverEmpty() throws Exception {
+        try (Connection connection = cluster.connect(1)) {
+            runWithoutLoads(() -> {
+                Sql.execute(connection, "DROP TABLE person");
+                Sql.execute(connection, "CREATE TABLE person (id int PRIMARY KEY)");
+                for (int count = 0; count < 200; count++) {
+                    assertThatThrownBy(() -> Sql.queryRows(connection, "TABLE person"))
+                            .hasMessageContaining("is incomplete");
+                }
+            });
+        }
+        assertAllEqualAfterLoad("TABLE person");
+    }
+
+    @Test
+    void columnThatOneShardDoesNotPublishFails() throws Exception {
+        Shard third = createShard();
+        third.execute(
+                CREATE_TABLES, "DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLE item (id, email, at)");
+        cluster.execute(third.formatCreateSource());
+        assertEqualAfterLoad(third, "SELECT id, email FROM item");
+        assertThatThrownBy(() -> queryShards("SELECT sum(amount) FROM item"))
+                .hasMessageContaining("\"amount\" is not published");
+        third.execute("ALTER PUBLICATION mirror SET TABLE item");
+        assertEqualAfterLoad(third, "TABLE item");
+    }
+
+    @Test
+    void droppedColumnAndTableStayDropped() throws Exception {
+        cluster.execute("ALTER TABLE item DROP email; DROP TABLE person");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        second.execute("ALTER TABLE item RENAME email TO address; ALTER TABLE person RENAME TO customer");
+        mirrorStagedShard("SELECT");
+        waitForLoads();
+        assertThat(cluster.queryRows(TABLE_NAMES_QUERY)).containsExactly("item");
+        assertThat(queryShards("SELECT DISTINCT * FROM item WHERE id = 1")).containsExactly("1|1|2027-01-06 01:00:00");
+
+        cluster.execute("ALTER TABLE item ADD email text; CREATE TABLE person (id int PRIMARY KEY)");
+        assertEqualAfterLoad(shard, "TABLE person");
+        assertEqualAfterLoad(shard, "SELECT id, email FROM item");
+    }
+
+    @Test
+    void stagedSourceChangesNothingUntilItIsActivated() throws Exception {
+        String columnsQuery =
+                "SELECT table_name, column_name, data_type FROM information_schema.columns WHERE table_schema = 'public'";
+        List<String> expectedColumns = cluster.queryRows(columnsQuery);
+        Shard staged =
+                mirrorStagedShard("ALTER TABLE item ADD extra int DEFAULT 1; CREATE TABLE added (id int PRIMARY KEY)");
+        staged.execute(
+                "ALTER TABLE item DROP email; ALTER TABLE item RENAME amount TO total; ALTER TABLE person ALTER id TYPE bigint");
+        assertTableFails(staged, "person", "a staged source does not alter a mirrored table");
+        assertThat(cluster.queryRows(columnsQuery)).isEqualTo(expectedColumns);
+        assertAllEqualNow("TABLE item");
+        assertThatThrownBy(() -> queryShards("TABLE added")).hasMessageContaining("does not exist");
+
+        staged.execute("ALTER TABLE person ALTER id TYPE int");
+        assertEqualAfterLoad(staged, "TABLE person UNION ALL TABLE added");
+        waitUntil(() -> cluster.execute("ALTER SOURCE %s ACTIVATE".formatted(staged.name())));
+        waitUntilEqual(staged, "SELECT id, extra FROM item");
+        assertThat(queryShards("TABLE added")).isEmpty();
+    }
+
+    private static Shard mirrorStagedShard(String script) throws Exception {
+        Shard staged = createShard();
+        staged.execute(CREATE_TABLES, script);
+        cluster.execute(staged.formatCreateSource() + " WITH (staged = true)");
+        assertEqualAfterLoad(staged, "SELECT id FROM item");
+        return staged;
+    }
+}
