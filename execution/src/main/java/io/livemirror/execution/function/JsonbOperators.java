@@ -50,12 +50,8 @@ final class JsonbOperators {
                 row -> replaceInDocument(row, row.getJson(2), row.getBoolean(3)));
         registry.addFunction("jsonb_strip_nulls(jsonb) jsonb", row -> stripNulls(row.getJson(0)));
         registry.addFunction("jsonb_pretty(jsonb) text", row -> formatIndented(row.getJson(0), "\n"));
-        registry.addUnsupported(
-                "jsonb_strip_nulls(jsonb, bool)",
-                "@?(jsonb, text)",
-                "@@(jsonb, text)",
-                "@@(text, text)",
-                "?|(unknown, unknown)");
+        JsonPathFunctions.register(registry);
+        registry.addUnsupported("jsonb_strip_nulls(jsonb, bool)", "@@(text, text)", "?|(unknown, unknown)");
     }
 
     private static List<String> getKeys(Arguments row) {

@@ -1,0 +1,5 @@
+/** The SQL/JSON path language. */
+@NullMarked
+package io.livemirror.execution.function.jsonpath;
+
+import org.jspecify.annotations.NullMarked;
