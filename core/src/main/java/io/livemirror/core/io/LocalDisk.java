@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.livemirror.core.libc.ThreadResourceUsage;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;

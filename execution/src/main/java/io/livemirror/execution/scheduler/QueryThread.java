@@ -1,7 +1,8 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.libc.ThreadPriority;
+import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.thread.ThreadBudget;
-import io.livemirror.core.thread.TimeSlice;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.PooledThreadBudget;
 import java.lang.management.ManagementFactory;

@@ -1,6 +1,6 @@
 package io.livemirror.log.loop;
 
-import io.livemirror.core.thread.TimeSlice;
+import io.livemirror.core.libc.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;

@@ -1,6 +1,6 @@
 package io.livemirror.log.loop;
 
-import io.livemirror.core.thread.TimeSlice;
+import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.protocol.transport.ChannelPoller;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -1,6 +1,6 @@
 package io.livemirror.pgwire.server;
 
-import io.livemirror.core.thread.TimeSlice;
+import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.session.SqlService;
 import java.io.IOException;
 import java.net.ServerSocket;

@@ -1,11 +1,11 @@
 package io.livemirror.pgwire.server;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.setting.Settings;
-import io.livemirror.execution.scheduler.ThreadPriority;
 import io.livemirror.pgwire.protocol.MessageWriter;
 import io.livemirror.session.ChangedResultTypeException;
 import io.livemirror.session.Notice;

@@ -1,6 +1,6 @@
 package io.livemirror.protocol.transport;
 
-import io.livemirror.core.thread.TimeSlice;
+import io.livemirror.core.libc.TimeSlice;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;

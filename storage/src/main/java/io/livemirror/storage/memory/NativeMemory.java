@@ -1,12 +1,8 @@
 package io.livemirror.storage.memory;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
+import io.livemirror.core.libc.VirtualMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Unchecked access to native memory by address. Its owners track lifetimes themselves, because closing a shared arena
@@ -19,7 +15,6 @@ public final class NativeMemory {
     private static final int LOAD_STEP_BYTES = 128 << 10;
 
     private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-    private static final @Nullable MethodHandle MADVISE = findMadvise();
 
     /** Hints to the Linux kernel. Other systems ignore them. */
     public enum Advice {
@@ -80,15 +75,8 @@ public final class NativeMemory {
 
     /** Applies {@code advice} to the pages that contain the range. The kernel may refuse it, which is harmless. */
     public static void adviseRange(long address, long byteCount, Advice advice) {
-        if (MADVISE == null) {
-            return;
-        }
         long pageAddress = address & -OS_PAGE_BYTES;
-        try {
-            int unusedStatus = (int) MADVISE.invokeExact(pageAddress, address + byteCount - pageAddress, advice.code);
-        } catch (Throwable e) {
-            throw new IllegalStateException("madvise failed for advice=" + advice, e);
-        }
+        VirtualMemory.adviseRange(pageAddress, address + byteCount - pageAddress, advice.code);
     }
 
     public static void adviseSegment(MemorySegment segment, Advice advice) {
@@ -105,16 +93,5 @@ public final class NativeMemory {
             adviseRange(segment.address() + offset, byteCount, Advice.WILL_NEED);
             adviseRange(segment.address() + offset, byteCount, Advice.POPULATE_READ);
         }
-    }
-
-    private static @Nullable MethodHandle findMadvise() {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
-            return null;
-        }
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("madvise"),
-                FunctionDescriptor.of(
-                        ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
     }
 }

@@ -1,6 +1,6 @@
 package io.livemirror.workload.driver;
 
-import io.livemirror.core.thread.TimeSlice;
+import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;

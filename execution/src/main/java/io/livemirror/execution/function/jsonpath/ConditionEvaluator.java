@@ -12,8 +12,10 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the conditions of a JSON path. Null means unknown, which is also the result of a data exception. */
-record ConditionEvaluator(PathEvaluator paths) { ConditionEvaluator { paths = paths.suppressErrors(); }
-
+record ConditionEvaluator(PathEvaluator paths) {
+    ConditionEvaluator {
+        paths = paths.suppressErrors();
+    }
 
     @Nullable
     Boolean testCondition(PathNode.Condition condition) {

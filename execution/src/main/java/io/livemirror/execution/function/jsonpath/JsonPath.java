@@ -42,6 +42,7 @@ public final class JsonPath {
         return evaluator.hasItem(root);
     }
 
-    private PathEvaluator createEvaluator(JsonValue document, Map<String, JsonValue> variables, boolean isSilent) { return new PathEvaluator(document, variables, isSilent, isLax, isLax, document, -1);
+    private PathEvaluator createEvaluator(JsonValue document, Map<String, JsonValue> variables, boolean isSilent) {
+        return new PathEvaluator(document, variables, isSilent, isLax, isLax, document, -1);
     }
 }

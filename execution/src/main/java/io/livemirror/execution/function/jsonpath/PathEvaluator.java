@@ -30,7 +30,8 @@ import java.util.function.Predicate;
 record PathEvaluator(
         JsonValue document,
         Map<String, JsonValue> variables,
-        boolean isSilent, boolean isLax,
+        boolean isSilent,
+        boolean isLax,
         boolean ignoresStructure,
         JsonValue current,
         int lastIndex) {
@@ -38,9 +39,11 @@ record PathEvaluator(
         return exception.getSqlState().getCode().startsWith("22");
     }
 
-    PathEvaluator suppressErrors() { return new PathEvaluator(document, variables, true, isLax, ignoresStructure, current, lastIndex); }
+    PathEvaluator suppressErrors() {
+        return new PathEvaluator(document, variables, true, isLax, ignoresStructure, current, lastIndex);
+    }
 
-boolean visitItems(PathNode node, Predicate<JsonValue> visitor) {
+    boolean visitItems(PathNode node, Predicate<JsonValue> visitor) {
         return switch (node) {
             case PathNode.Reference.ROOT -> visitor.test(document);
             case PathNode.Reference.CURRENT -> visitor.test(current);
@@ -177,11 +180,17 @@ boolean visitItems(PathNode node, Predicate<JsonValue> visitor) {
                 ? object.members().values()
                 : item instanceof JsonArray array ? array.elements() : null;
         boolean selectsLeaves = levels.firstLevel() == Integer.MAX_VALUE && levels.lastLevel() == Integer.MAX_VALUE;
-        try { if ((level >= levels.firstLevel() || (selectsLeaves && level > 0 && children == null)) && !visitor.test(item)) {
-            return false;
-        } } catch (LivemirrorException exception) {
-// PostgreSQL continues with the children after a suppressed error at level 0.
-if (!isSilent || level > 0 || children == null || !isDataException(exception)) { throw exception; } }
+        try {
+            if ((level >= levels.firstLevel() || (selectsLeaves && level > 0 && children == null))
+                    && !visitor.test(item)) {
+                return false;
+            }
+        } catch (LivemirrorException exception) {
+            // PostgreSQL continues with the children after a suppressed error at level 0.
+            if (!isSilent || level > 0 || children == null || !isDataException(exception)) {
+                throw exception;
+            }
+        }
         return children == null
                 || level >= levels.lastLevel()
                 || children.stream().allMatch(child -> visitDescendants(levels, child, level + 1, visitor));

@@ -99,7 +99,10 @@ final class PathParser {
         // XQuery's s lets a dot match a newline, and its m makes anchors match at one.
         String newlineFlag =
                 flags.contains("s") ? (flags.contains("m") ? "w" : "s") : (flags.contains("m") ? "n" : "p");
-        return new Regex(pattern, flags.replaceAll("[sm]", "") + (flags.contains("q") ? "" : newlineFlag), CharacterRules.UNICODE);
+        return new Regex(
+                pattern,
+                flags.replaceAll("[sm]", "") + (flags.contains("q") ? "" : newlineFlag),
+                CharacterRules.UNICODE);
     }
 
     private PathNode parseSum() {

@@ -1,4 +1,4 @@
-package io.livemirror.core.thread;
+package io.livemirror.core.libc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;

@@ -1,4 +1,4 @@
-package io.livemirror.core.thread;
+package io.livemirror.core.libc;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -80,9 +80,8 @@ public enum TimeSlice {
             if (setAttributesNumber == 0) {
                 return null;
             }
-            Linker linker = Linker.nativeLinker();
-            MethodHandle syscall = linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow("syscall"),
+            MethodHandle syscall = Libc.getFunction(
+                    "syscall",
                     FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                     Linker.Option.firstVariadicArg(1));
             return new SystemCalls(syscall, setAttributesNumber, setAttributesNumber + 1);

@@ -1,9 +1,8 @@
-package io.livemirror.execution.scheduler;
+package io.livemirror.core.libc;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -18,7 +17,8 @@ public final class ThreadPriority {
 
     private static final int PRIO_PROCESS = 0;
     private static final int CALLING_THREAD = 0;
-    private static final @Nullable MethodHandle SET_PRIORITY = findSetPriority();
+    private static final @Nullable MethodHandle SET_PRIORITY =
+            Libc.findLinuxFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
     private ThreadPriority() {}
 
@@ -42,15 +42,5 @@ public final class ThreadPriority {
         } catch (Throwable e) {
             LoggerFactory.getLogger(ThreadPriority.class).warn("setpriority failed for nice={}", niceValue, e);
         }
-    }
-
-    private static @Nullable MethodHandle findSetPriority() {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
-            return null;
-        }
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("setpriority"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
     }
 }

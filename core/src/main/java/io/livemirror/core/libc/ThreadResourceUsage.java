@@ -1,4 +1,4 @@
-package io.livemirror.core.io;
+package io.livemirror.core.libc;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -10,17 +10,18 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@code getrusage} for the calling thread, on 64-bit Linux. */
-final class ThreadResourceUsage {
+public final class ThreadResourceUsage {
     private static final int RUSAGE_THREAD = 1;
     private static final int FIELD_COUNT = 18;
     private static final int INPUT_BLOCKS_INDEX = 11;
     private static final int OUTPUT_BLOCKS_INDEX = 12;
-    private static final @Nullable MethodHandle GETRUSAGE = findGetrusage();
+    private static final @Nullable MethodHandle GETRUSAGE = Libc.findLinuxFunction(
+            "getrusage", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS), Linker.Option.critical(true));
 
     private ThreadResourceUsage() {}
 
     /** Returns the blocks that the thread has read and written, or 0 on other systems. */
-    static long countBlocks() {
+    public static long countBlocks() {
         if (GETRUSAGE == null) {
             return 0;
         }
@@ -31,16 +32,5 @@ final class ThreadResourceUsage {
             throw new IllegalStateException("getrusage failed", e);
         }
         return fields[INPUT_BLOCKS_INDEX] + fields[OUTPUT_BLOCKS_INDEX];
-    }
-
-    private static @Nullable MethodHandle findGetrusage() {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
-            return null;
-        }
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("getrusage"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
-                Linker.Option.critical(true));
     }
 }
