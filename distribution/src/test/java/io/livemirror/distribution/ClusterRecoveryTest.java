@@ -1,36 +1,37 @@
 package io.livemirror.distribution;
 
+import static io.livemirror.distribution.fixture.ChangeLog.formatHeartbeat;
 import static io.livemirror.distribution.fixture.ChangeLog.formatTransaction;
-import java.util.stream.Stream;
-import io.livemirror.server.local.NodeStatus;
-import io.livemirror.server.local.LocalCluster;
-import java.util.stream.Collectors;
-import io.livemirror.server.security.Credentials;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import io.livemirror.server.local.LocalClusterOptions;
-import io.livemirror.distribution.fixture.Commands;
-import org.junit.jupiter.api.Test;
-import io.livemirror.distribution.fixture.CommandResult;
-import java.io.IOException;
-import org.agrona.IoUtil;
-import java.sql.SQLException;
-import java.util.stream.LongStream;
-import io.livemirror.distribution.fixture.TestCluster;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import io.livemirror.server.local.FreePorts;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.util.stream.IntStream;
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.livemirror.distribution.fixture.Waits.waitUntil;
-import static io.livemirror.distribution.fixture.ChangeLog.formatHeartbeat;
+
+import io.livemirror.distribution.fixture.CommandResult;
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.server.local.FreePorts;
+import io.livemirror.server.local.LocalCluster;
+import io.livemirror.server.local.LocalClusterOptions;
+import io.livemirror.server.local.NodeStatus;
+import io.livemirror.server.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of docs/recovery.md for lost, old and copied state. Each case leaves the shared cluster healthy. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -75,7 +76,8 @@ class ClusterRecoveryTest {
         Path directory = Files.createTempDirectory("livemirror-test");
         copyDirectory(getObjectDirectory(), directory.resolve("objects"));
         try (TestCluster copy = new TestCluster(directory, 1, "1g")) {
-            assertThat(recoverSources(copy, 1, "--lost-nodes", "2,3").requireSuccess()).contains("from checkpoint");
+            assertThat(recoverSources(copy, 1, "--lost-nodes", "2,3").requireSuccess())
+                    .contains("from checkpoint");
             assertAllRows(copy);
             copy.execute("DROP SOURCE shard");
         }
@@ -91,11 +93,15 @@ class ClusterRecoveryTest {
         cluster.startStoppedNodes();
 
         assertThatThrownBy(() -> cluster.queryRows("SELECT count(*) FROM parcel"))
-                .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("55000"));
-        assertThat(cluster.queryRows("SELECT error FROM system.sources").getFirst()).contains("livemirror admin recover");
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("55000"));
+        assertThat(cluster.queryRows("SELECT error FROM system.sources").getFirst())
+                .contains("livemirror admin recover");
         assertThat(listObjects("sources")).isEqualTo(expectedObjects);
 
-        assertThat(recoverSources(cluster, 2).requireSuccess()).contains("from checkpoint", "send again from sequence 11");
+        assertThat(recoverSources(cluster, 2).requireSuccess())
+                .contains("from checkpoint", "send again from sequence 11");
         assertAllRows(cluster);
     }
 
@@ -139,7 +145,8 @@ class ClusterRecoveryTest {
         copyDirectory(directory.resolve("objects"), getObjectDirectory());
         cluster.startStoppedNodes();
 
-        assertThat(recoverSources(cluster, 1, "--from-checkpoint").requireSuccess()).contains("from checkpoint");
+        assertThat(recoverSources(cluster, 1, "--from-checkpoint").requireSuccess())
+                .contains("from checkpoint");
         cluster.ingest("shard", formatTransactions("parcel", 11, sequence)).requireSuccess();
         assertAllRows(cluster);
         assertThat(cluster.queryRows("SELECT id FROM later")).isEmpty();
@@ -156,7 +163,8 @@ class ClusterRecoveryTest {
         assertThat(recoverSources(cluster, 3).requireFailure()).contains("--lost-nodes 1,2");
 
         cluster.getProcesses().startNode(2);
-        assertThat(recoverSources(cluster, 3).requireSuccess()).contains("from the log of node 2", "No saved transaction is lost");
+        assertThat(recoverSources(cluster, 3).requireSuccess())
+                .contains("from the log of node 2", "No saved transaction is lost");
         cluster.startStoppedNodes();
         assertAllRows(cluster);
     }
@@ -164,17 +172,23 @@ class ClusterRecoveryTest {
     @Test
     @Order(8)
     void survivorThatOnlyHeldTheLogServesAndGetsNewPeers() throws Exception {
-        String servingNodeIds = cluster.queryRows("SELECT serving_node_ids FROM system.sources").getFirst();
-        List<String> lostNodeIds = List.of(servingNodeIds.replaceAll("[^0-9,]", "").split(","));
-        int survivorId = IntStream.rangeClosed(1, 3).filter(id -> !lostNodeIds.contains(Integer.toString(id))).sum();
+        String servingNodeIds =
+                cluster.queryRows("SELECT serving_node_ids FROM system.sources").getFirst();
+        List<String> lostNodeIds =
+                List.of(servingNodeIds.replaceAll("[^0-9,]", "").split(","));
+        int survivorId = IntStream.rangeClosed(1, 3)
+                .filter(id -> !lostNodeIds.contains(Integer.toString(id)))
+                .sum();
         for (String nodeId : lostNodeIds) {
             cluster.getProcesses().killNode(Integer.parseInt(nodeId));
             eraseDisks(Integer.parseInt(nodeId));
         }
 
-        recoverSources(cluster, survivorId, "--lost-nodes", String.join(",", lostNodeIds)).requireSuccess();
+        recoverSources(cluster, survivorId, "--lost-nodes", String.join(",", lostNodeIds))
+                .requireSuccess();
         sendTransactions("parcel", 1);
-        waitUntil(() -> assertThat(cluster.queryRows("SELECT max(id) FROM parcel")).containsExactly(Long.toString(sequence)));
+        waitUntil(() ->
+                assertThat(cluster.queryRows("SELECT max(id) FROM parcel")).containsExactly(Long.toString(sequence)));
         cluster.startStoppedNodes();
         assertAllRows(cluster);
     }
@@ -182,35 +196,50 @@ class ClusterRecoveryTest {
     /** Waits until every node holds the log and is ready, and checks the rows. */
     private void assertAllRows(TestCluster target) throws Exception {
         for (NodeStatus node : target.getProcesses().getStatus()) {
-            waitUntil(() -> assertThat(target.queryRows("SELECT log_node_ids FROM system.sources").getFirst()).contains(Integer.toString(node.id())));
+            waitUntil(() -> assertThat(target.queryRows("SELECT log_node_ids FROM system.sources")
+                            .getFirst())
+                    .contains(Integer.toString(node.id())));
         }
         for (NodeStatus node : target.getProcesses().getStatus()) {
-            waitUntil(() -> assertThat(Credentials.INSECURE.sendHttpRequest("127.0.0.1:" + node.httpPort(), "/health/ready", null).statusCode()).isEqualTo(200));
+            waitUntil(() -> assertThat(Credentials.INSECURE
+                            .sendHttpRequest("127.0.0.1:" + node.httpPort(), "/health/ready", null)
+                            .statusCode())
+                    .isEqualTo(200));
         }
-        waitUntil(() -> assertThat(target.queryRows("SELECT count(*), max(id) FROM parcel")).containsExactly(sequence + "|" + sequence));
+        waitUntil(() -> assertThat(target.queryRows("SELECT count(*), max(id) FROM parcel"))
+                .containsExactly(sequence + "|" + sequence));
     }
 
     private static CommandResult recoverSources(TestCluster target, int nodeId, String... options) throws IOException {
         String server = "127.0.0.1:" + target.getNode(nodeId).httpPort();
-        return Commands.runLivemirror(Stream.concat(Stream.of("admin", "recover", "--server", server), Stream.of(options)).toArray(String[]::new));
+        return Commands.runLivemirror(
+                Stream.concat(Stream.of("admin", "recover", "--server", server), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     /** Each transaction inserts its sequence into {@code parcel} and {@code table}. */
     private void sendTransactions(String table, int transactionCount) throws IOException {
-        cluster.ingest("shard", formatTransactions(table, sequence + 1, sequence + transactionCount)).requireSuccess();
+        cluster.ingest("shard", formatTransactions(table, sequence + 1, sequence + transactionCount))
+                .requireSuccess();
         sequence += transactionCount;
     }
 
     private static String formatTransactions(String table, long firstSequence, long lastSequence) {
         return LongStream.rangeClosed(firstSequence, lastSequence)
-                        .mapToObj(id -> formatTransaction(id, START_MICROS + id,
-                                Stream.of("parcel", table).distinct().map(name -> "{'op':'insert','table':'%s','row':{'id':%d}}".formatted(name, id)).toArray(String[]::new)))
+                        .mapToObj(id -> formatTransaction(
+                                id,
+                                START_MICROS + id,
+                                Stream.of("parcel", table)
+                                        .distinct()
+                                        .map(name -> "{'op':'insert','table':'%s','row':{'id':%d}}".formatted(name, id))
+                                        .toArray(String[]::new)))
                         .collect(Collectors.joining())
                 + formatHeartbeat(START_MICROS + lastSequence);
     }
 
     private void waitForCheckpoint() {
-        waitUntil(() -> assertThat(listObjects("sources")).anyMatch(path -> path.toString().endsWith(".flush")));
+        waitUntil(() -> assertThat(listObjects("sources"))
+                .anyMatch(path -> path.toString().endsWith(".flush")));
     }
 
     private void eraseDisks(int... nodeIds) throws IOException {
@@ -224,7 +253,9 @@ class ClusterRecoveryTest {
     }
 
     private List<Path> listCheckpoints() throws IOException {
-        return listObjects("sources").stream().filter(path -> path.toString().endsWith(".checkpoint")).toList();
+        return listObjects("sources").stream()
+                .filter(path -> path.toString().endsWith(".checkpoint"))
+                .toList();
     }
 
     private List<Path> listObjects(String prefix) throws IOException {
@@ -234,6 +265,7 @@ class ClusterRecoveryTest {
     }
 
     private static void copyDirectory(Path source, Path target) {
-        Commands.run(new ProcessBuilder("cp", "-r", source.toString(), target.toString()), "").requireSuccess();
+        Commands.run(new ProcessBuilder("cp", "-r", source.toString(), target.toString()), "")
+                .requireSuccess();
     }
 }

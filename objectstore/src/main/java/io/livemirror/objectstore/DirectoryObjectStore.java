@@ -8,6 +8,7 @@ import io.livemirror.core.io.PacedCloser;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitResult;
@@ -65,6 +66,13 @@ public final class DirectoryObjectStore implements ObjectStore {
             return Files.readAllBytes(resolveKey(key));
         } catch (NoSuchFileException e) {
             throw new NoSuchFileException(key);
+        }
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
+        try (FileChannel channel = FileChannel.open(resolveKey(key), READ)) {
+            return Channels.newInputStream(channel.position(offset)).readNBytes(maxByteCount);
         }
     }
 

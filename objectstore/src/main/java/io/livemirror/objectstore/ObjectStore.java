@@ -3,6 +3,7 @@ package io.livemirror.objectstore;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,6 +19,13 @@ public interface ObjectStore extends AutoCloseable {
     boolean putIfAbsent(String key, MemorySegment content) throws IOException;
 
     byte[] get(String key) throws IOException;
+
+    /** Reads {@code maxByteCount} bytes from {@code offset}, or fewer at the object's end. It bypasses any cache. */
+    default byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
+        byte[] content = get(key);
+        int start = (int) Math.min(offset, content.length);
+        return Arrays.copyOfRange(content, start, start + Math.min(maxByteCount, content.length - start));
+    }
 
     /** Maps an object read-only until {@code arena} closes. The mapping outlives the object's deletion. */
     MemorySegment map(String key, Arena arena) throws IOException;

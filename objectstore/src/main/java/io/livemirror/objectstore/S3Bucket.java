@@ -153,6 +153,23 @@ final class S3Bucket implements AutoCloseable {
                 .asByteArrayUnsafe();
     }
 
+    byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
+        String range = "bytes=%d-%d".formatted(offset, offset + maxByteCount - 1);
+        try {
+            return call(
+                            key,
+                            () -> client.getObjectAsBytes(request -> request.bucket(settings.bucket())
+                                    .key(keyPrefix + key)
+                                    .range(range)))
+                    .asByteArrayUnsafe();
+        } catch (IOException e) {
+            if (e.getCause() instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
+                return new byte[0];
+            }
+            throw e;
+        }
+    }
+
     /** Writes the bytes from {@code start} to {@code end} of an object to the same positions of {@code target}. */
     void copyRange(String key, long start, long end, DiskFile target) throws IOException {
         copyBytes(key, "bytes=%d-%d".formatted(start, end - 1), start, end - start, target);

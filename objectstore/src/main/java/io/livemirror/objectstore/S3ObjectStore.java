@@ -57,6 +57,11 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
+    public byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
+        return bucket.getRange(key, offset, maxByteCount);
+    }
+
+    @Override
     public MemorySegment map(String key, Arena arena) throws IOException {
         MappedObject mapped = fetcher.mapObject(key, arena, ObjectFetcher.RANGE_BYTES);
         fetcher.loadRange(mapped.object(), 0, mapped.object().size, 0);

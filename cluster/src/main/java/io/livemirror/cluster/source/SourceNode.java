@@ -159,6 +159,10 @@ public final class SourceNode implements IngestService, ServingStores {
                 && replicas.values().stream().allMatch(SourceReplica::isReady);
     }
 
+    public boolean isCatchingUp() {
+        return catalog.identity().restorePending() || replicas.values().stream().anyMatch(SourceReplica::isCatchingUp);
+    }
+
     /** Returns whether this node leads a source that another member could lead. */
     public boolean hasTransferableLeadership() {
         return replicas.values().stream()

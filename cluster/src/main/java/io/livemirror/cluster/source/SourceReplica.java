@@ -109,6 +109,11 @@ final class SourceReplica {
                         && (!isAssignedToServe() || isServing()));
     }
 
+    /** Returns whether this member is becoming ready without the help of the operator or of a node that is down. */
+    boolean isCatchingUp() {
+        return !isReady() && group.getLeaderId() != 0 && replayError == null && !isDamaged();
+    }
+
     ReplicaStatus getStatus() {
         return new ReplicaStatus(
                 definition.id(),

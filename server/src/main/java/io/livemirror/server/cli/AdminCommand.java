@@ -1,9 +1,6 @@
 package io.livemirror.server.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,14 +16,13 @@ import picocli.CommandLine.Parameters;
 /** {@code livemirror admin}. */
 @Command(name = "admin", description = "Changes a running cluster, through a node's HTTP port.")
 final class AdminCommand {
-    private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     @Command(
             name = "drain",
             description = "Moves all replicas off a node, and returns when it can be stopped for good.")
     void drainNode(
-            @Mixin Target target,
+            @Mixin HttpServerOptions target,
             @Parameters(
                             paramLabel = "NODE_ID",
                             description = "The node's id in system.nodes.",
@@ -50,7 +46,7 @@ final class AdminCommand {
 
     @Command(name = "undrain", description = "Lets a drained node hold replicas again.")
     void undrainNode(
-            @Mixin Target target,
+            @Mixin HttpServerOptions target,
             @Parameters(
                             paramLabel = "NODE_ID",
                             description = "The node's id in system.nodes.",
@@ -62,7 +58,7 @@ final class AdminCommand {
 
     @Command(name = "serving-replicas", description = "Sets how many nodes replay each source and answer its queries.")
     void setServingReplicaCount(
-            @Mixin Target target,
+            @Mixin HttpServerOptions target,
             @Parameters(paramLabel = "COUNT", description = "From 1 to 5.", showDefaultValue = Visibility.NEVER)
                     int count)
             throws IOException, InterruptedException {
@@ -75,7 +71,7 @@ final class AdminCommand {
             description =
                     "Restarts the sources that have lost their quorum or their logs, from the longest surviving log or else from the newest checkpoint, and says what may be lost.")
     void recoverSources(
-            @Mixin Target target,
+            @Mixin HttpServerOptions target,
             @Option(names = "--dry-run", description = "Only says what the command would do.") boolean isDryRun,
             @Option(
                             names = "--lost-nodes",
@@ -117,35 +113,9 @@ final class AdminCommand {
             description =
                     "Deletes, for good, a source's rows of the tables that a corrupt or missing object makes unreadable, so that the source continues and can reload them. --server must be the source's leader.")
     void discardUnreadableRows(
-            @Mixin Target target,
+            @Mixin HttpServerOptions target,
             @Parameters(paramLabel = "SOURCE", description = "The source's name.") String sourceName)
             throws IOException, InterruptedException {
         target.printAction("discard-unreadable-rows", Map.of("source", sourceName));
-    }
-
-    /** The node that performs an action. */
-    static final class Target {
-        @Option(names = "--server", paramLabel = "HOST:PORT", description = "A node's HTTP port.")
-        private String server = "127.0.0.1:5442";
-
-        @Mixin
-        private CredentialOptions credentials = new CredentialOptions();
-
-        void printAction(String action, Map<String, Object> request) throws IOException, InterruptedException {
-            System.out.println(performAction(action, request).path("message").asText());
-        }
-
-        JsonNode performAction(String action, Map<String, Object> request) throws IOException, InterruptedException {
-            JsonNode response = JSON.readTree(credentials
-                    .createCredentials()
-                    .sendHttpRequest(server, "/api/admin/" + action, JSON.writeValueAsString(request))
-                    .body());
-            if (response.has("error")) {
-                throw new LivemirrorException(
-                        SqlState.fromCode(response.path("sql_state").asText()),
-                        response.path("error").asText());
-            }
-            return response;
-        }
     }
 }

@@ -26,6 +26,8 @@ public final class Main {
             SourceCommand.class,
             SecurityCommand.class,
             AdminCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ExportCommand.class);
 
     private Main() {}

@@ -1,6 +1,10 @@
 package io.livemirror.server.http;
 
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.cluster.backup.BackupService;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
@@ -11,20 +15,41 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntConsumer;
 
 /**
- * The actions of {@code livemirror admin}.
+ * The actions of {@code livemirror admin} and {@code livemirror backup}.
  *
  * @param rowDiscarding discards the rows of the unreadable tables of the source with a given id
  */
-public record Administration(CatalogService catalogs, SourceRecovery recovery, IntConsumer rowDiscarding) {
+public record Administration(
+        CatalogService catalogs, SourceRecovery recovery, BackupService backups, IntConsumer rowDiscarding) {
     /** A message for the operator, and whether the action has taken its full effect. */
     record Outcome(String message, boolean finished) {}
 
     private static final int MAX_SERVING_REPLICA_COUNT = 5;
 
-    Outcome performAction(String action, JsonNode request) throws IOException {
+    HttpResponse respond(String action, JsonNode request) throws IOException {
+        return switch (action) {
+            case "backup-cut" -> HttpResponse.createJson(HTTP_OK, backups.pollCut(parseBackupId(request)));
+            case "backup-read" ->
+                new HttpResponse(
+                        HTTP_OK,
+                        "application/octet-stream",
+                        backups.readChunk(
+                                parseBackupId(request),
+                                request.path("key").asText(),
+                                request.path("offset").asLong()));
+            default -> HttpResponse.createJson(HTTP_OK, performAction(action, request));
+        };
+    }
+
+    private static UUID parseBackupId(JsonNode request) {
+        return UUID.nameUUIDFromBytes(request.path("backup_id").asText().getBytes(UTF_8));
+    }
+
+    private Outcome performAction(String action, JsonNode request) throws IOException {
         return switch (action) {
             case "drain" ->
                 setDraining(
@@ -34,6 +59,10 @@ public record Administration(CatalogService catalogs, SourceRecovery recovery, I
                 setServingReplicaCount(request.path("count").asInt());
             case "discard-unreadable-rows" ->
                 discardUnreadableRows(request.path("source").asText());
+            case "backup-end" -> {
+                backups.endBackup(parseBackupId(request));
+                yield new Outcome("the backup has ended", true);
+            }
             case "recover" -> recoverSources(HttpResponse.JSON.treeToValue(request, RecoveryRequest.class));
             default ->
                 throw new LivemirrorException(

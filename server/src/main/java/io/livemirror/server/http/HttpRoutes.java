@@ -35,7 +35,7 @@ public record HttpRoutes(
     /** The console shows this many rows of a result. */
     private static final int MAX_ROW_COUNT = 1000;
 
-    private static final String ADMINISTRATION_PREFIX = "/api/admin/";
+    static final String ADMINISTRATION_PREFIX = "/api/admin/";
     private static final String JAVASCRIPT = "text/javascript";
     private static final Map<String, String> CONSOLE_FILE_TYPES = Map.of(
             "/index.html", "text/html",
@@ -94,8 +94,7 @@ public record HttpRoutes(
                     SqlState.INSUFFICIENT_PRIVILEGE, "role \"%s\" is not an administrator".formatted(role.name()));
         }
         try {
-            return HttpResponse.createJson(
-                    HTTP_OK, administration.performAction(path.substring(ADMINISTRATION_PREFIX.length()), request));
+            return administration.respond(path.substring(ADMINISTRATION_PREFIX.length()), request);
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, ErrorMessages.describe(e), e);
         }

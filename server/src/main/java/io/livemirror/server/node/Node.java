@@ -1,5 +1,6 @@
 package io.livemirror.server.node;
 
+import io.livemirror.cluster.backup.BackupService;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
@@ -18,6 +19,7 @@ import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
+import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.connector.postgres.PostgresConnector;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskSpace;
@@ -71,8 +73,11 @@ import org.slf4j.LoggerFactory;
 /** Starts the services of one node in dependency order, and stops them in reverse. */
 final class Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-    /** How long a start waits for this node's replicas. They cannot catch up while most of their nodes are down. */
+    /** How long a start waits for this node's replicas. */
     private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(20);
+
+    /** How long it waits while none of them can catch up, because it has no leader or a damaged object. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(8);
 
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -157,15 +162,18 @@ final class Node {
         SourceRecovery recovery =
                 RecoveryService.start(catalogs, peerCalls, host, new StoredSnapshots(objectStore, storage));
 
+        BackupService backups = addService(new BackupService(catalogs, objectStore, storage, peerCalls, host));
+        Administration administration = new Administration(catalogs, recovery, backups, host::discardUnreadableRows);
         startListeners(
                 catalogs,
                 host,
                 sql,
-                recovery,
+                administration,
                 new NodeMetrics(catalogs, host, storage, queries, sql, config.memoryBytes()));
         // A client that is refused tries another node. One that is accepted now would wait for seconds.
-        waitUntilReady(host);
-        warmup.finish();
+        if (waitUntilReady(host)) {
+            warmup.finish();
+        }
         addService(new PgwireServer(
                 sql,
                 new PgwireOptions(
@@ -243,7 +251,11 @@ final class Node {
     }
 
     private void startListeners(
-            CatalogService catalogs, SourceHost host, SqlService sql, SourceRecovery recovery, NodeMetrics metrics)
+            CatalogService catalogs,
+            SourceHost host,
+            SqlService sql,
+            Administration administration,
+            NodeMetrics metrics)
             throws IOException {
         NodeDefinition node = config.node();
         Authenticator authenticator = new Authenticator(catalogs, security != null);
@@ -259,24 +271,23 @@ final class Node {
                 createTls(SecurityDirectory::createJdkListenerTls),
                 node.host(),
                 new HttpRoutes(
-                        authenticator,
-                        () -> acceptsSql && host.isReady(),
-                        metrics::scrape,
-                        sql,
-                        new Administration(catalogs, recovery, host::discardUnreadableRows))));
+                        authenticator, () -> acceptsSql && host.isReady(), metrics::scrape, sql, administration)));
     }
 
-    private static void waitUntilReady(SourceHost host) {
+    private static boolean waitUntilReady(SourceHost host) {
         long startNanos = System.nanoTime();
+        long progressNanos = startNanos;
         while (!host.isReady()) {
-            if (System.nanoTime() - startNanos > READINESS_TIMEOUT.toNanos()) {
-                LOGGER.warn(
-                        "Some replicas have not caught up after {} s; /health/ready shows when they have",
-                        READINESS_TIMEOUT.toSeconds());
-                return;
+            long nowNanos = System.nanoTime();
+            progressNanos = host.callNode(SourceNode::isCatchingUp) ? nowNanos : progressNanos;
+            if (nowNanos - startNanos > READINESS_TIMEOUT.toNanos()
+                    || nowNanos - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+                LOGGER.warn("Some replicas have not caught up; /health/ready shows when they have");
+                return false;
             }
             LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
         }
+        return true;
     }
 
     private <T> @Nullable T createTls(Function<SecurityDirectory, T> factory) {

@@ -1,0 +1,36 @@
+package io.livemirror.cluster.backup;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One backup: a catalog version and a checkpoint of each of its sources.
+ *
+ * @param catalog the encoded catalog
+ * @param cutMicros the snapshot timestamp at which a restored cluster answers, or {@link Long#MIN_VALUE} if no source has one
+ * @param smallObjects the connectors' objects by key. They are embedded because no hold retains them.
+ */
+public record BackupManifest(
+        String incarnationId,
+        byte[] catalog,
+        long cutMicros,
+        List<SourceCut> sources,
+        Map<String, byte[]> smallObjects) {
+    /** The encoded snapshot from which a source continues, and the keys of its checkpoint's objects. */
+    public record SourceCut(int sourceId, byte[] snapshot, List<String> keys) {}
+
+    public List<String> listKeys() {
+        return sources.stream().flatMap(source -> source.keys().stream()).toList();
+    }
+
+    public String describeCut() {
+        return "%d sources%s"
+                .formatted(
+                        sources.size(),
+                        cutMicros == Long.MIN_VALUE
+                                ? ""
+                                : " at snapshot timestamp " + Instant.EPOCH.plus(cutMicros, ChronoUnit.MICROS));
+    }
+}

@@ -1,0 +1,173 @@
+package io.livemirror.cluster.backup;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.cluster.recovery.PeerCalls;
+import io.livemirror.cluster.source.CheckpointReport;
+import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.StorageEngine;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's side of {@code livemirror backup}: the command polls for a cut, reads its objects and ends it. Thread-safe. */
+public final class BackupService implements AutoCloseable {
+    /** A read returns this many bytes, and fewer only at the end of the object. */
+    public static final int CHUNK_BYTES = 1 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
+    private static final List<String> SMALL_OBJECT_PREFIXES = List.of("postgres/", "secrets/");
+    private static final Duration HORIZON_HOLD = Duration.ofSeconds(15);
+    /** A backup whose command is silent for this long fails, so that it retains no garbage for ever. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    private record CheckpointQuery(boolean holdsHorizon) {}
+
+    private record CheckpointReports(List<CheckpointReport> reports) {}
+
+    private static final class Backup {
+        final CutSelection selection;
+        volatile @Nullable Set<String> keys;
+        volatile long requestNanos = System.nanoTime();
+
+        Backup(CutSelection selection) {
+            this.selection = selection;
+        }
+    }
+
+    private final CatalogService catalogs;
+    private final ObjectStore objectStore;
+    private final StorageEngine storage;
+    private final CheckpointHolds holds;
+    private final PeerCalls.Endpoint<CheckpointQuery, CheckpointReports> queries;
+    private final Map<UUID, Backup> backups = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofVirtual().name("backup-holds").factory());
+
+    public BackupService(
+            CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, PeerCalls calls, SourceHost host) {
+        this.catalogs = catalogs;
+        this.objectStore = objectStore;
+        this.storage = storage;
+        holds = new CheckpointHolds(objectStore, calls.getLocalNodeId());
+        queries = calls.addEndpoint(
+                CheckpointQuery.class,
+                CheckpointReports.class,
+                query -> host.callNode(node -> {
+                    node.holdHorizon(query.holdsHorizon() ? HORIZON_HOLD : Duration.ZERO);
+                    return new CheckpointReports(node.describeCheckpoints());
+                }));
+        var _ = executor.scheduleWithFixedDelay(this::deleteUnusedHolds, 0, 1, TimeUnit.MINUTES);
+    }
+
+    /** Starts the backup {@code backupId}, or continues to choose its cut. */
+    public synchronized BackupProgress pollCut(UUID backupId) throws IOException {
+        backups.computeIfAbsent(backupId, _ -> new Backup(new CutSelection(backupId, storage, holds)));
+        Backup backup = renewBackup(backupId);
+        Map<Integer, CheckpointReport> reports = queryLeaders(true);
+        // Read after the reports, so that it is at least as new as the catalog of every checkpoint.
+        Catalog catalog = catalogs.refresh();
+        String obstacle = backup.selection.addReports(catalog, reports);
+        if (obstacle != null) {
+            return new BackupProgress(null, obstacle);
+        }
+        BackupManifest manifest = new BackupManifest(
+                catalog.identity().incarnationId(),
+                CatalogStore.encodeCatalog(catalog),
+                backup.selection.computeCutMicros(catalog),
+                backup.selection.listSourceCuts(),
+                readSmallObjects());
+        if (!catalogs.refresh().sources().equals(catalog.sources())) {
+            return new BackupProgress(null, "the sources keep changing");
+        }
+        backup.keys = Set.copyOf(manifest.listKeys());
+        queryLeaders(false);
+        return new BackupProgress(manifest, "");
+    }
+
+    public byte[] readChunk(UUID backupId, String key, long offset) throws IOException {
+        Set<String> keys = renewBackup(backupId).keys;
+        if (keys == null || !keys.contains(key) || offset < 0) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "key=%s offset=%d is not part of backup %s".formatted(key, offset, backupId));
+        }
+        return objectStore.getRange(key, offset, CHUNK_BYTES);
+    }
+
+    public void endBackup(UUID backupId) {
+        backups.remove(backupId);
+        deleteUnusedHolds();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+
+    private Backup renewBackup(UUID backupId) {
+        Backup backup = backups.get(backupId);
+        if (backup == null) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the node has restarted, or the backup was idle for %d minutes; run the command again"
+                            .formatted(IDLE_TIMEOUT.toMinutes()));
+        }
+        backup.requestNanos = System.nanoTime();
+        return backup;
+    }
+
+    private Map<Integer, CheckpointReport> queryLeaders(boolean holdsHorizon) throws IOException {
+        return queries
+                .callNodes(catalogs.getCatalog().nodes().keySet(), new CheckpointQuery(holdsHorizon))
+                .values()
+                .stream()
+                .flatMap(response -> response.reports().stream())
+                .collect(Collectors.toMap(
+                        CheckpointReport::sourceId,
+                        report -> report,
+                        BinaryOperator.maxBy(Comparator.comparingLong(CheckpointReport::savedWatermarkMicros))));
+    }
+
+    private Map<String, byte[]> readSmallObjects() throws IOException {
+        Map<String, byte[]> objects = new TreeMap<>();
+        for (String prefix : SMALL_OBJECT_PREFIXES) {
+            for (String key : objectStore.list(prefix)) {
+                try {
+                    objects.put(key, objectStore.get(key));
+                } catch (NoSuchFileException e) {
+                    LOGGER.debug("Object {} was deleted since it was listed", key);
+                }
+            }
+        }
+        return objects;
+    }
+
+    private void deleteUnusedHolds() {
+        backups.values().removeIf(backup -> System.nanoTime() - backup.requestNanos > IDLE_TIMEOUT.toNanos());
+        try {
+            holds.deleteUnusedHolds(catalogs.getCatalog(), backups.keySet());
+        } catch (IOException e) {
+            LOGGER.warn("Cannot delete the holds of ended backups: {}", e.toString());
+        }
+    }
+}

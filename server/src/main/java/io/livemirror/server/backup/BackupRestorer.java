@@ -1,0 +1,115 @@
+package io.livemirror.server.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.cluster.backup.BackupManifest;
+import io.livemirror.cluster.backup.BackupService;
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.cluster.catalog.ClusterIdentity;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.recovery.StoredSnapshots;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.objectstore.ObjectStore;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the object store of an independent cluster from a backup. The catalog is written last. */
+public record BackupRestorer(BackupStore backups, ObjectStore target) {
+    /** Restores the backup {@code requestedName}, or the newest if that is null. Returns a summary for the operator. */
+    public String restoreBackup(@Nullable String requestedName)
+            throws IOException, InterruptedException, ExecutionException {
+        String name = chooseBackup(requestedName);
+        BackupManifest manifest = backups.readManifest(name);
+        Catalog catalog = createIndependentCatalog(CatalogStore.decodeCatalog(manifest.catalog(), name));
+        Set<String> presentKeys = claimTarget(name);
+        String prefix = BackupStore.formatObjectPrefix(manifest);
+        long byteCount = new ObjectCopier(
+                        (key, offset) -> backups.store().getRange(prefix + key, offset, BackupService.CHUNK_BYTES),
+                        target,
+                        "")
+                .copyObjects(manifest.listKeys().stream()
+                        .filter(key -> !presentKeys.contains(key))
+                        .toList());
+        for (Map.Entry<String, byte[]> object : manifest.smallObjects().entrySet()) {
+            target.put(object.getKey(), MemorySegment.ofArray(object.getValue()));
+        }
+        StringBuilder summary = new StringBuilder(
+                "Restored backup %s, with %s (%,d bytes).".formatted(name, manifest.describeCut(), byteCount));
+        for (BackupManifest.SourceCut cut : manifest.sources()) {
+            StoredSnapshots.writeRestoredCut(target, cut.sourceId(), cut.snapshot());
+            summary.append('\n')
+                    .append(describeNextStep(
+                            Objects.requireNonNull(catalog.sources().get(cut.sourceId())), cut));
+        }
+        CatalogStore catalogs = new CatalogStore(target);
+        catalogs.create(catalog);
+        catalogs.writeTombstone(catalog.version() - 1);
+        return summary.toString();
+    }
+
+    private String chooseBackup(@Nullable String requestedName) throws IOException {
+        List<String> names = backups.listNames();
+        if (names.isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_OBJECT, "--from has no complete backup made by `livemirror backup`");
+        }
+        if (requestedName != null && !names.contains(requestedName)) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "backup \"%s\" does not exist; --from has %s".formatted(requestedName, String.join(", ", names)));
+        }
+        return requestedName == null ? names.getLast() : requestedName;
+    }
+
+    /** Accepts an empty target, or an interrupted restore of the same backup, and returns its keys. */
+    private Set<String> claimTarget(String name) throws IOException {
+        String markerKey = "restored/from-" + name;
+        Set<String> keys = Set.copyOf(target.list(""));
+        if (!keys.isEmpty() && (!keys.contains(markerKey) || new CatalogStore(target).findNewestVersion() > 0)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_IN_USE, "--to is not empty, and a restore overwrites nothing");
+        }
+        target.put(markerKey, MemorySegment.ofArray(name.getBytes(UTF_8)));
+        return keys;
+    }
+
+    /** Its versions continue the original's, which the checkpoints refer to. */
+    private static Catalog createIndependentCatalog(Catalog original) {
+        CatalogEditor editor = new CatalogEditor(original);
+        editor.updateIdentity(
+                _ -> ClusterIdentity.createInitial(UUID.randomUUID().toString()).withRestorePending(true));
+        original.nodes().keySet().forEach(editor::removeNode);
+        original.sources()
+                .values()
+                .forEach(source ->
+                        editor.putSource(source.withPlacement(source.placement().withInitialNodeIds(List.of()))));
+        return editor.build();
+    }
+
+    private static String describeNextStep(SourceDefinition source, BackupManifest.SourceCut cut) {
+        if (source.finished()) {
+            return "Source %s is finished.".formatted(source.name());
+        }
+        return source.postgres() != null
+                ? "Source %s waits for ALTER SOURCE ... RESUME.".formatted(source.name())
+                : "Source %s continues with sequence %d."
+                        .formatted(
+                                source.name(),
+                                SourceEntryCodec.decodeSnapshot(cut.snapshot())
+                                                .state()
+                                                .progress()
+                                                .sequence()
+                                        + 1);
+    }
+}

@@ -1,0 +1,86 @@
+package io.livemirror.server.backup;
+
+import io.livemirror.cluster.backup.BackupManifest;
+import io.livemirror.cluster.backup.BackupProgress;
+import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.server.http.AdministrationClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+
+/** Copies one cut of a running cluster, through a node's HTTP port, to a {@link BackupStore}. */
+public final class BackupWriter {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    private final AdministrationClient node;
+    private final BackupStore backups;
+    private final UUID backupId = UUID.randomUUID();
+
+    public BackupWriter(AdministrationClient node, BackupStore backups) {
+        this.node = node;
+        this.backups = backups;
+    }
+
+    /** Returns a summary for the operator. */
+    public String writeBackup(Duration cutTimeout) throws IOException, InterruptedException, ExecutionException {
+        if (new CatalogStore(backups.store()).findNewestVersion() > 0) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "--to is the object store of a cluster; choose another directory or prefix");
+        }
+        try {
+            BackupManifest manifest = waitForCut(cutTimeout);
+            List<String> missingKeys = backups.listMissingKeys(manifest);
+            long byteCount = new ObjectCopier(
+                            (key, offset) -> node.sendAction(
+                                    "backup-read", Map.of("backup_id", backupId, "key", key, "offset", offset)),
+                            backups.store(),
+                            BackupStore.formatObjectPrefix(manifest))
+                    .copyObjects(missingKeys);
+            if (!backups.listMissingKeys(manifest).isEmpty()) {
+                throw new IOException(
+                        "another program deleted objects from --to during the backup; run the command again");
+            }
+            return "Backup %s has %s. Copied %d of its %d objects (%,d bytes)."
+                    .formatted(
+                            backups.writeManifest(manifest),
+                            manifest.describeCut(),
+                            missingKeys.size(),
+                            manifest.listKeys().size(),
+                            byteCount);
+        } finally {
+            endBackup();
+        }
+    }
+
+    private BackupManifest waitForCut(Duration timeout) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            BackupProgress progress =
+                    node.performAction("backup-cut", Map.of("backup_id", backupId), BackupProgress.class);
+            if (progress.manifest() != null) {
+                return progress.manifest();
+            }
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "no backup was made: after %d s, %s; see system.sources.error and --cut-timeout"
+                                .formatted(timeout.toSeconds(), progress.obstacle()));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void endBackup() throws InterruptedException {
+        try {
+            node.sendAction("backup-end", Map.of("backup_id", backupId));
+        } catch (IOException | LivemirrorException _) {
+            // The node ends an idle backup by itself, and this failure must not hide the backup's result.
+        }
+    }
+}

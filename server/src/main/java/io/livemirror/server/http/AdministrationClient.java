@@ -1,0 +1,63 @@
+package io.livemirror.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.server.security.Credentials;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Map;
+
+/** Calls the actions of {@link Administration} on one node, over connections that it reuses. Thread-safe. */
+public final class AdministrationClient implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+    /** A recovery lists the objects of every source. */
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Credentials credentials;
+    private final String server;
+    private final HttpClient client;
+
+    public AdministrationClient(Credentials credentials, String server) throws IOException, InterruptedException {
+        this.credentials = credentials;
+        this.server = server;
+        // This has a short timeout, so a port of another protocol fails soon.
+        credentials.sendHttpRequest(server, "/health", null);
+        client = credentials.createHttpClient(CONNECT_TIMEOUT);
+    }
+
+    public <T> T performAction(String action, Map<String, Object> request, Class<T> responseType)
+            throws IOException, InterruptedException {
+        return HttpResponse.JSON.readValue(sendAction(action, request), responseType);
+    }
+
+    /** Returns the body of a successful response, and throws the error of any other. */
+    public byte[] sendAction(String action, Map<String, Object> request) throws IOException, InterruptedException {
+        HttpRequest httpRequest = credentials
+                .prepareHttpRequest(server, HttpRoutes.ADMINISTRATION_PREFIX + action)
+                .timeout(RESPONSE_TIMEOUT)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(HttpResponse.JSON.writeValueAsBytes(request)))
+                .build();
+        try {
+            var response = client.send(httpRequest, BodyHandlers.ofByteArray());
+            if (response.statusCode() == HttpURLConnection.HTTP_OK) {
+                return response.body();
+            }
+            JsonNode error = HttpResponse.JSON.readTree(response.body());
+            throw new LivemirrorException(
+                    SqlState.fromCode(error.path("sql_state").asText()),
+                    error.path("error").asText());
+        } catch (IOException e) {
+            throw new IOException("%s gave no valid response to action %s: %s".formatted(server, action, e), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+}
