@@ -76,6 +76,7 @@ final class Connector {
                 timeoutMillis,
                 new ReadTimeoutHandler(timeoutMillis, TimeUnit.MILLISECONDS),
                 IngestCodec.createForClient(),
+                new PasswordProver(),
                 handler);
         Channel connection = attempt.channel();
         var _ = attempt.addListener(_ -> {

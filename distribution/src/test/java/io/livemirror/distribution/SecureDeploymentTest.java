@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.TestPostgres;
 import io.livemirror.distribution.fixture.TestS3;
 import io.livemirror.server.local.FreePorts;
 import io.livemirror.server.node.NodeMain;
@@ -14,12 +16,15 @@ import io.livemirror.server.security.SecurityDirectory;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
@@ -126,6 +131,63 @@ class SecureDeploymentTest {
         waitUntil(() ->
                 assertThat(sendHttp("GET /health/ready", "Host: localhost", "")).contains("200 OK"));
         assertThat(runSql("SELECT 'count=' || count(*) FROM item")).contains("count=1");
+    }
+
+    @Test
+    void failedLoginsAreLogged() throws IOException {
+        ingest("passwordless", "wrong").requireFailure();
+        sendHttp("GET /metrics", formatAuthorization("mistyped-password", "wrong"), "");
+        waitUntil(() -> assertThat(Files.readString(directory.resolve("node-1.log")))
+                .containsPattern("Refused an ingest connection from .*127.0.0.1.*role passwordless")
+                .containsPattern("Refused an HTTP request from 127.0.0.1.*an unknown role")
+                .doesNotContain("mistyped-password"));
+    }
+
+    @Test
+    void httpBoundsConnectionsAndIncompleteRequests() throws IOException {
+        List<Socket> sockets = new ArrayList<>();
+        int port = basePort + 4 + 2;
+        try (Socket incomplete = connectTls(port)) {
+            incomplete.getOutputStream().write("GET /health HTTP/1.1\r\n".getBytes(UTF_8));
+            while (sockets.size() < 256) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+            }
+            sockets.getLast().setSoTimeout(10_000);
+            assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+            incomplete.setSoTimeout(60_000);
+            assertThat(incomplete.getInputStream().read()).isEqualTo(-1);
+        } finally {
+            CloseHelper.closeAll(sockets);
+        }
+    }
+
+    @Test
+    void sourceReconnectsAndLoginsAreAnsweredDuringAnS3Outage() throws Exception {
+        try (TestPostgres postgres = new TestPostgres();
+                Connection source = postgres.connect()) {
+            Sql.execute(
+                    source,
+                    "CREATE TABLE event (id int PRIMARY KEY); INSERT INTO event VALUES (1); CREATE PUBLICATION mirror FOR ALL TABLES");
+            runSql(
+                    "CREATE SOURCE events FROM POSTGRES 'postgresql://postgres@127.0.0.1:%d/postgres' PUBLICATION 'mirror'"
+                            .formatted(postgres.getPort()));
+            waitUntil(() ->
+                    assertThat(runSql("SELECT 'count=' || count(*) FROM event")).contains("count=1"));
+            objectStore.setPaused(true);
+            try {
+                Sql.execute(
+                        source,
+                        "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication; INSERT INTO event VALUES (2)");
+                waitUntil(() -> assertThat(runSql("SELECT 'count=' || count(*) FROM event"))
+                        .contains("count=2"));
+                assertThat(runAs("nobody", "wrong", "", "sql", "--port", "" + basePort, "-c", "SELECT 1")
+                                .requireFailure())
+                        .contains("password authentication failed");
+            } finally {
+                objectStore.setPaused(false);
+                runSql("DROP SOURCE events");
+            }
+        }
     }
 
     private static void startNode(int nodeId) throws IOException {

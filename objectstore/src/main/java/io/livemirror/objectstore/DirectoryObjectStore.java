@@ -1,10 +1,14 @@
 package io.livemirror.objectstore;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.PacedCloser;
+import io.livemirror.core.io.PrivateFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -26,10 +30,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** An object store in a directory that all nodes can reach. Nodes map its files in place. */
+/** An object store in a directory that all nodes can reach. Nodes map its files in place, unless it is on a network file system. */
 public final class DirectoryObjectStore implements ObjectStore {
     private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
+    private static final String NETWORK_FILE_SYSTEMS = "nfs.*|cifs|smb.*|ceph|lustre|9p|fuse\\..*(gluster|ssh|ceph).*";
     private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
 
     /** Each waiting deletion holds a file descriptor. */
@@ -38,11 +44,30 @@ public final class DirectoryObjectStore implements ObjectStore {
     private final Path root;
     private final Path uploadDirectory;
 
+    private final @Nullable Path copyDirectory;
+
     public DirectoryObjectStore(Path root) throws IOException {
+        this(root, null);
+    }
+
+    /** Objects are mapped from unlinked copies in {@code copyDirectory}, or in place if it is null. */
+    DirectoryObjectStore(Path root, @Nullable Path copyDirectory) throws IOException {
+        this.copyDirectory = copyDirectory;
         this.root = root.toAbsolutePath().normalize();
         this.uploadDirectory = this.root.resolve(UPLOAD_DIRECTORY_NAME);
         createDirectories(uploadDirectory);
+        PrivateFiles.restrictAccess(this.root);
         deleteAbandonedUploads();
+    }
+
+    /** A network file system removes a deleted file even while another machine has it mapped, so there a node maps local copies. */
+    public static DirectoryObjectStore openForNode(Path root, Path localDirectory) throws IOException {
+        createDirectories(root.toAbsolutePath().normalize());
+        return new DirectoryObjectStore(
+                root,
+                Files.getFileStore(root.toAbsolutePath().normalize()).type().matches(NETWORK_FILE_SYSTEMS)
+                        ? localDirectory
+                        : null);
     }
 
     @Override
@@ -53,7 +78,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     @Override
     public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
         try {
-            publish(key, content, (upload, target) -> Files.createLink(target, upload));
+            publish(key, content, (upload, target) -> linkUpload(upload, target));
             return true;
         } catch (FileAlreadyExistsException e) {
             return false;
@@ -78,7 +103,7 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     @Override
     public MemorySegment map(String key, Arena arena) throws IOException {
-        try (FileChannel channel = FileChannel.open(resolveKey(key), READ)) {
+        try (FileChannel channel = openStableFile(resolveKey(key))) {
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
         } catch (NoSuchFileException e) {
             throw new NoSuchFileException(key);
@@ -126,6 +151,33 @@ public final class DirectoryObjectStore implements ObjectStore {
             Files.deleteIfExists(path);
         } finally {
             DELETED_FILE_CLOSER.scheduleClose(channel);
+        }
+    }
+
+    /** Opens a file whose content outlives the deletion of {@code path} by any machine. */
+    private FileChannel openStableFile(Path path) throws IOException {
+        if (copyDirectory == null) {
+            return FileChannel.open(path, READ);
+        }
+        FileChannel copy = FileChannel.open(
+                copyDirectory.resolve(UUID.randomUUID().toString()), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        try {
+            Files.copy(path, Channels.newOutputStream(copy));
+            return copy;
+        } catch (IOException e) {
+            copy.close();
+            throw e;
+        }
+    }
+
+    /** NFS repeats a request whose reply was lost, and then reports that the caller's own link exists. */
+    private static void linkUpload(Path upload, Path target) throws IOException {
+        try {
+            Files.createLink(target, upload);
+        } catch (FileAlreadyExistsException e) {
+            if ((int) Files.getAttribute(upload, "unix:nlink") < 2) {
+                throw e;
+            }
         }
     }
 

@@ -18,6 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -38,7 +39,7 @@ import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 final class S3Bucket implements AutoCloseable {
     private static final int COPY_BUFFER_BYTES = 1 << 17;
     /** A larger object is uploaded in parts, of which S3 allows 10,000. A retry repeats only one part. */
-    private static final long PART_BYTES = 64 << 20;
+    private static final long PART_BYTES = 16 << 20;
 
     private static final int MAX_ATTEMPT_COUNT = 4;
     private static final int MAX_CONNECTION_COUNT = 64;
@@ -51,7 +52,14 @@ final class S3Bucket implements AutoCloseable {
     private final String keyPrefix;
     private final S3Client client;
 
+    private final Duration socketTimeout;
+
     S3Bucket(S3Settings settings) {
+        this(settings, SOCKET_TIMEOUT);
+    }
+
+    S3Bucket(S3Settings settings, Duration socketTimeout) {
+        this.socketTimeout = socketTimeout;
         this.settings = settings;
         keyPrefix = settings.prefix().isEmpty() || settings.prefix().endsWith("/")
                 ? settings.prefix()
@@ -60,7 +68,7 @@ final class S3Bucket implements AutoCloseable {
                 .region(Region.of(settings.region()))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(MAX_CONNECTION_COUNT)
-                        .socketTimeout(SOCKET_TIMEOUT))
+                        .socketTimeout(socketTimeout))
                 // Every stored format has its own checksums, and some compatible servers reject the SDK's.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -88,7 +96,10 @@ final class S3Bucket implements AutoCloseable {
         call(
                 key,
                 () -> client.putObject(
-                        request -> request.bucket(settings.bucket()).key(keyPrefix + key), createBody(content)));
+                        request -> request.bucket(settings.bucket())
+                                .key(keyPrefix + key)
+                                .overrideConfiguration(limitUploadTime(content)),
+                        createBody(content)));
     }
 
     private CompleteMultipartUploadResponse putParts(String fullKey, MemorySegment content) {
@@ -99,12 +110,14 @@ final class S3Bucket implements AutoCloseable {
             List<CompletedPart> parts = new ArrayList<>();
             for (long offset = 0; offset < content.byteSize(); offset += PART_BYTES) {
                 int partNumber = parts.size() + 1;
+                MemorySegment part = content.asSlice(offset, Math.min(PART_BYTES, content.byteSize() - offset));
                 UploadPartResponse response = client.uploadPart(
                         request -> request.bucket(settings.bucket())
                                 .key(fullKey)
                                 .uploadId(uploadId)
-                                .partNumber(partNumber),
-                        createBody(content.asSlice(offset, Math.min(PART_BYTES, content.byteSize() - offset))));
+                                .partNumber(partNumber)
+                                .overrideConfiguration(limitUploadTime(part)),
+                        createBody(part));
                 parts.add(CompletedPart.builder()
                         .partNumber(partNumber)
                         .eTag(response.eTag())
@@ -132,7 +145,8 @@ final class S3Bucket implements AutoCloseable {
                     () -> client.putObject(
                             request -> request.bucket(settings.bucket())
                                     .key(keyPrefix + key)
-                                    .ifNoneMatch("*"),
+                                    .ifNoneMatch("*")
+                                    .overrideConfiguration(limitUploadTime(content)),
                             createBody(content)));
             return true;
         } catch (IOException e) {
@@ -260,6 +274,14 @@ final class S3Bucket implements AutoCloseable {
         } catch (SdkException e) {
             throw new IOException("a request for %s in %s failed: %s".formatted(key, settings, e.getMessage()), e);
         }
+    }
+
+    /** The socket timeout covers only reads, so without this a write to a server that stops reading blocks forever. */
+    private AwsRequestOverrideConfiguration limitUploadTime(MemorySegment content) {
+        return AwsRequestOverrideConfiguration.builder()
+                .apiCallAttemptTimeout(socketTimeout.plus(
+                        socketTimeout.multipliedBy(content.byteSize()).dividedBy(PART_BYTES)))
+                .build();
     }
 
     private static RequestBody createBody(MemorySegment content) {

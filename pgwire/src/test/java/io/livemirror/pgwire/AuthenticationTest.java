@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.definition.security.ScramExchange;
 import io.livemirror.definition.security.ScramVerifier;
@@ -61,6 +62,14 @@ class AuthenticationTest extends ServerTestBase {
     }
 
     @Test
+    void saltOfAnUnknownRoleDependsOnlyOnTheClusterAndTheName() {
+        assertThat(ScramVerifier.forRole(Catalog.createInitial("cluster"), "nobody")
+                        .salt())
+                .asHexString()
+                .isEqualTo("EE4E7BA82B4A95890A45C883B35CAA3D");
+    }
+
+    @Test
     void removedChannelBindingOfferIsDetected() {
         ScramVerifier verifier = ScramVerifier.fromPassword("x");
         assertThatThrownBy(() -> new ScramExchange(verifier, "hash".getBytes(UTF_8), "SCRAM-SHA-256", "y,,n=,r=nonce"))
@@ -76,9 +85,8 @@ class AuthenticationTest extends ServerTestBase {
         assertThat(client.queryRows("TABLE pg_roles; TABLE pg_user")).noneMatch(row -> row.contains("SCRAM"));
         client.queryRows("CREATE USER copy_of_analyst PASSWORD '" + verifier + "'");
         assertAccepted(server.getPort(), "user=copy_of_analyst&password=pässword");
-        assertThat(server.getSqlService().verifyPassword("analyst", "pässword")).isTrue();
-        assertThat(server.getSqlService().verifyPassword("analyst", verifier)).isFalse();
-        assertThat(server.getSqlService().verifyPassword("locked", "known")).isFalse();
+        assertThat(ScramVerifier.parse(verifier).matchesPassword("pässword")).isTrue();
+        assertThat(ScramVerifier.parse(verifier).matchesPassword(verifier)).isFalse();
     }
 
     private static void assertAccepted(int port, String parameters) throws SQLException {

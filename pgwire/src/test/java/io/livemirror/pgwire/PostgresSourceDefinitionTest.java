@@ -39,7 +39,7 @@ class PostgresSourceDefinitionTest extends ServerTestBase {
         client.queryRows("ALTER SOURCE shard CONNECTION 'postgresql://standby/orders'");
         client.queryRows("DROP SOURCE shard");
         assertThat(server.getConnectorCalls())
-                .containsExactly("check shard", "change", "release postgresql://standby/orders");
+                .containsExactly("check shard", "change", "erase", "release postgresql://standby/orders", "erase");
     }
 
     @Test

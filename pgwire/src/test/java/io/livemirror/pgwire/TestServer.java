@@ -39,6 +39,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 
 /** The production components of a one-node cluster, in the test's process. */
@@ -146,7 +147,18 @@ final class TestServer implements AutoCloseable {
         }
 
         @Override
-        public List<TableSchema> checkSource(String sourceName, String connectionUrl, String publicationName) {
+        public String encryptUrl(String connectionUrl) {
+            return connectionUrl;
+        }
+
+        @Override
+        public void eraseUrl(String storedUrl) {
+            connectorCalls.add("erase");
+        }
+
+        @Override
+        public List<TableSchema> checkSource(
+                String sourceName, String connectionUrl, String publicationName, Consumer<String> warnings) {
             connectorCalls.add("check " + sourceName);
             return List.of(new TableSchema(
                     0,

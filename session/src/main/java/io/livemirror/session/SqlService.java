@@ -1,12 +1,12 @@
 package io.livemirror.session;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.definition.ddl.SourceStatements;
 import io.livemirror.definition.relation.MetadataCache;
-import io.livemirror.definition.security.ScramVerifier;
 import io.livemirror.sql.planner.CachingQueryPlanner;
 import io.livemirror.sql.planner.QueryPlanner;
 import io.livemirror.system.ClusterStatistics;
@@ -23,7 +23,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** A node's SQL front end, which the wire protocol server and the HTTP console share. Thread-safe. */
 public final class SqlService implements AutoCloseable {
@@ -74,16 +73,9 @@ public final class SqlService implements AutoCloseable {
         return registry.getSessionCount();
     }
 
-    /** Returns the role, or null if the newest catalog has none with this name. */
-    public @Nullable RoleDefinition findRole(String roleName) {
-        RoleDefinition role = environment.catalogService().getCatalog().findRole(roleName);
-        return role != null ? role : environment.catalogService().refresh().findRole(roleName);
-    }
-
-    /** Checks a clear-text password, for a listener that does not speak SCRAM. */
-    public boolean verifyPassword(String roleName, String password) {
-        RoleDefinition role = findRole(roleName);
-        return ScramVerifier.forRole(roleName, role).matchesPassword(password) && role != null && role.canLogin();
+    /** Returns the catalog that this node knows. It never asks the object store, because unauthenticated clients cause calls. */
+    public Catalog getCatalog() {
+        return environment.catalogService().getCatalog();
     }
 
     /**
@@ -98,7 +90,7 @@ public final class SqlService implements AutoCloseable {
             String clientAddress,
             ResultReceiver receiver,
             Runnable terminator) {
-        RoleDefinition role = findRole(roleName);
+        RoleDefinition role = getCatalog().findRole(roleName);
         if (role == null || !role.canLogin()) {
             throw new LivemirrorException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The PostgreSQL database that a source follows.
  *
- * @param connectionUrl can contain a password, so it never appears in logs, errors or system tables
+ * @param connectionUrl is encrypted by the connector, and never appears in logs, errors or system tables
  * @param options the WITH clause of CREATE SOURCE
  * @param reloadCounts the number of RELOAD TABLE statements by table id; the connector reloads when one changes
  * @param slotOwnerId the cluster incarnation that owns the replication slot; null stands for the cluster's first

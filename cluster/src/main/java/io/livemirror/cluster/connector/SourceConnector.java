@@ -3,6 +3,7 @@ package io.livemirror.cluster.connector;
 import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,14 @@ public interface SourceConnector {
      * Checks the server's settings, privileges and keys before CREATE SOURCE, and returns the published tables. Table
      * ids are ignored: the session creates the missing schemas and tables together with the source.
      */
-    List<TableSchema> checkSource(String sourceName, String connectionUrl, String publicationName);
+    List<TableSchema> checkSource(
+            String sourceName, String connectionUrl, String publicationName, Consumer<String> warnings);
+
+    /** Returns the form of {@code connectionUrl} that the catalog stores. */
+    String encryptUrl(String connectionUrl);
+
+    /** Makes every copy of a stored URL unreadable. */
+    void eraseUrl(String storedUrl);
 
     /** Checks, before ALTER SOURCE ... CONNECTION, that the server at {@code origin} continues the history. */
     void checkConnectionChange(int sourceId, PostgresOrigin origin);

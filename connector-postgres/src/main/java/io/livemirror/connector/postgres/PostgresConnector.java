@@ -1,9 +1,11 @@
 package io.livemirror.connector.postgres;
 
+import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.query.QueryGateway;
 import io.livemirror.cluster.source.IngestService;
@@ -13,6 +15,7 @@ import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.MirrorReader;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.SchemaAdvisor;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
@@ -30,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.agrona.IoUtil;
 
 /** Keeps a {@link SourceFollower} for each source FROM POSTGRES whose log this node holds, and serves their DDL. */
@@ -39,6 +43,7 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
     private final IngestService log;
     private final MirrorReader mirror;
     private final ObjectStore objectStore;
+    private final UrlCipher cipher;
     private final Path spoolDirectory;
     private final Map<Integer, SourceFollower> followers = new ConcurrentHashMap<>();
     private boolean isClosed;
@@ -48,13 +53,14 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
             CatalogService catalogs,
             IngestService log,
             QueryGateway queries,
-            ObjectStore objectStore,
+            ObjectStore objectStore, UrlCipher cipher,
             Path spoolDirectory) {
         this.nodeId = nodeId;
         this.catalogs = catalogs;
         this.log = log;
         mirror = new MirrorReader(queries, catalogs);
         this.objectStore = objectStore;
+        this.cipher = cipher;
         this.spoolDirectory = spoolDirectory;
     }
 
@@ -64,13 +70,13 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
             CatalogService catalogs,
             IngestService log,
             QueryGateway queries,
-            ObjectStore objectStore,
+            ObjectStore objectStore, UrlCipher cipher,
             Path spoolDirectory)
             throws IOException {
         IoUtil.delete(spoolDirectory.toFile(), true);
         Files.createDirectories(spoolDirectory);
         PostgresConnector connector =
-                new PostgresConnector(nodeId, catalogs, log, queries, objectStore, spoolDirectory);
+                new PostgresConnector(nodeId, catalogs, log, queries, objectStore, cipher, spoolDirectory);
         catalogs.addListener(connector::updateFollowers);
         return connector;
     }
@@ -88,7 +94,18 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
     }
 
     @Override
-    public List<TableSchema> checkSource(String sourceName, String connectionUrl, String publicationName) {
+    public String encryptUrl(String connectionUrl) {
+        return cipher.encryptUrl(connectionUrl);
+    }
+
+    @Override
+    public void eraseUrl(String storedUrl) {
+        cipher.eraseUrl(storedUrl);
+    }
+
+    @Override
+    public List<TableSchema> checkSource(
+            String sourceName, String connectionUrl, String publicationName, Consumer<String> warnings) {
         SourceChecker.Report report =
                 SourceChecker.checkServer(new SourceServer(connectionUrl), List.of(publicationName));
         if (!report.problems().isEmpty()) {
@@ -96,13 +113,53 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "source \"" + sourceName + "\" cannot be mirrored:\n" + String.join("\n", report.problems()));
         }
+        report.warnings().forEach(warnings);
+        findReferenceTables(new SourceServer(connectionUrl), report).forEach(warnings);
         return report.tables().stream().map(PublishedTable::createSchema).toList();
+    }
+
+    /** Compares rows with an existing shard, which is better evidence than the report's. */
+    private List<String> findReferenceTables(SourceServer server, SourceChecker.Report report) {
+        Catalog catalog = catalogs.getCatalog();
+        SourceDefinition other = catalog.sources().values().stream()
+                .filter(source -> !source.finished()
+                        && source.postgres() != null
+                        && !source.postgres().isPaused(catalog))
+                .findFirst()
+                .orElse(null);
+        if (other == null || other.postgres() == null) {
+            return report.referenceTableWarnings();
+        }
+        try (SourceConnection connection = server.connect(Purpose.CONTROL);
+                SourceConnection otherConnection = getServer(other.postgres()).connect(Purpose.CONTROL)) {
+            Map<String, String> equalSamples = new SchemaAdvisor(connection, report.tables()).sampleTables();
+            List<PublishedTable> otherTables = Publication.read(
+                            otherConnection, other.postgres().publicationName())
+                    .tables();
+            equalSamples
+                    .entrySet()
+                    .retainAll(new SchemaAdvisor(otherConnection, otherTables)
+                            .sampleTables()
+                            .entrySet());
+            List<String> warnings = new ArrayList<>();
+            for (PublishedTable table : report.tables()) {
+                TableDefinition mirrored = catalog.findTable(table.schemaName(), table.name());
+                if (equalSamples.containsKey(table.formatName())
+                        && (mirrored == null || mirrored.referenceSourceName() == null)) {
+                    warnings.add(SchemaAdvisor.formatReferenceAdvice(
+                            table, "its first rows equal those of source " + other.name(), other.name()));
+                }
+            }
+            return warnings;
+        } catch (SQLException | LivemirrorException _) {
+            return report.referenceTableWarnings();
+        }
     }
 
     /** Only the leader knows the saved position, so it checks the rest of the history when it connects. */
     @Override
     public void checkConnectionChange(int sourceId, PostgresOrigin origin) {
-        SourceServer server = new SourceServer(origin.connectionUrl());
+        SourceServer server = getServer(origin);
         try (SourceConnection control = server.connect(Purpose.CONTROL);
                 SourceConnection replication = server.connect(Purpose.REPLICATION)) {
             MappingState state = new MappingStore(objectStore, sourceId).findNewestState();
@@ -137,7 +194,7 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
     }
 
     private void dropSlots(int sourceId, String sourceName, PostgresOrigin origin) {
-        SourceServer server = new SourceServer(origin.connectionUrl());
+        SourceServer server = getServer(origin);
         ReplicationSlot slot = getSlot(sourceId, origin);
         try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
             slot.dropGenerations(connection, slot.generation());
@@ -175,7 +232,12 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
             PostgresOrigin origin = source.postgres();
             if (!isClosed && origin != null && !origin.isPaused(catalog) && isFollowedHere(source)) {
                 followers.computeIfAbsent(
-                        source.id(), _ -> new SourceFollower(createContext(source, origin), origin.connectionUrl()));
+                        source.id(),
+                        _ -> new SourceFollower(
+                                source.name(),
+                                origin.connectionUrl(),
+                                getSlot(source.id(), origin),
+                                () -> createContext(source, origin)));
             }
         }
     }
@@ -188,7 +250,7 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
         return new ConnectorContext(
                 source.id(),
                 source.name(),
-                new SourceServer(origin.connectionUrl()),
+                getServer(origin),
                 origin.publicationName(),
                 PostgresSourceOptions.parse(origin.options()),
                 getSlot(source.id(), origin),
@@ -197,6 +259,10 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
                 mirror,
                 new MappingStore(objectStore, source.id()),
                 spoolDirectory);
+    }
+
+    private SourceServer getServer(PostgresOrigin origin) {
+        return new SourceServer(cipher.decryptUrl(origin.connectionUrl()));
     }
 
     private ReplicationSlot getSlot(int sourceId, PostgresOrigin origin) {

@@ -4,9 +4,11 @@ import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
 import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.SourceSession;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,67 +20,85 @@ final class SourceFollower {
     private static final Duration STATE_REFRESH_INTERVAL = Duration.ofSeconds(10);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
-    private final ConnectorContext context;
-    private final String connectionUrl;
-    private volatile SourceSession session;
+    private final String storedUrl;
+    private final ReplicationSlot slot;
+    private volatile @Nullable SourceSession session;
     private volatile @Nullable String error;
     private volatile boolean isStopped;
 
-    SourceFollower(ConnectorContext context, String connectionUrl) {
-        this.context = context;
-        this.connectionUrl = connectionUrl;
-        session = new SourceSession(context);
-        Thread.ofVirtual().name("postgres-follower-" + context.sourceName()).start(this::runSessions);
-        Thread.ofVirtual().name("postgres-state-" + context.sourceName()).start(this::refreshStates);
+    /** {@code contextFactory} can block and fail, because it decrypts the URL. */
+    SourceFollower(
+            String sourceName, String storedUrl, ReplicationSlot slot, Supplier<ConnectorContext> contextFactory) {
+        this.storedUrl = storedUrl;
+        this.slot = slot;
+        Thread.ofVirtual().name("postgres-follower-" + sourceName).start(() -> followSource(contextFactory));
     }
 
-    boolean usesSlot(String url, ReplicationSlot slot) {
-        return connectionUrl.equals(url) && context.slot().equals(slot);
+    boolean usesSlot(String url, ReplicationSlot currentSlot) {
+        return storedUrl.equals(url) && slot.equals(currentSlot);
     }
 
     /** Returns null unless this node leads the source. */
     @Nullable
     ConnectorStatus findStatus() {
         SourceSession current = session;
+        if (current == null) {
+            return error == null ? null : new ConnectorStatus(slot.sourceId(), null, null, error);
+        }
         String currentError = current.hasProgressed() ? null : error;
         return current.isLeading() || currentError != null ? current.getStatus(currentError) : null;
     }
 
     synchronized void stopSessions() {
         isStopped = true;
-        Thread.startVirtualThread(session::stopSession);
+        if (session != null) {
+            Thread.startVirtualThread(session::stopSession);
+        }
     }
 
-    private void runSessions() {
+    private void followSource(Supplier<ConnectorContext> contextFactory) {
+        while (!isStopped) {
+            ConnectorContext context;
+            try {
+                context = contextFactory.get();
+            } catch (LivemirrorException exception) {
+                error = exception.getMessage();
+                LockSupport.parkNanos(MAX_RETRY_DELAY.toNanos());
+                continue;
+            }
+            Thread.ofVirtual().name("postgres-state-" + context.sourceName()).start(() -> refreshStates(context));
+            runSessions(context);
+            return;
+        }
+    }
+
+    private void runSessions(ConnectorContext context) {
         Duration delay = LEADERSHIP_POLL_INTERVAL;
         try {
-            do {
-                String failure = session.runSession();
-                if (failure != null && (session.hasProgressed() || !failure.equals(error))) {
+            for (SourceSession current = new SourceSession(context); setSession(current); Thread.sleep(delay)) {
+                String failure = current.runSession();
+                if (failure != null && (current.hasProgressed() || !failure.equals(error))) {
                     LOGGER.warn(
                             "Source {} stopped following PostgreSQL and will retry; system.sources has the cause",
                             context.sourceName());
                 }
-                boolean isRepeated = failure != null && error != null && !session.hasProgressed();
+                boolean isRepeated = failure != null && error != null && !current.hasProgressed();
                 delay = isRepeated
                         ? Duration.ofMillis(Math.min(delay.toMillis() * 2, MAX_RETRY_DELAY.toMillis()))
                         : LEADERSHIP_POLL_INTERVAL;
                 error = failure;
-                if (!prepareSession()) {
-                    return;
-                }
-                Thread.sleep(delay);
-            } while (true);
+                current = current.createSuccessor();
+            }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
     }
 
     /** Keeps the source's state cached, so that this node can take over during an outage of the object store. */
-    private void refreshStates() {
+    private void refreshStates(ConnectorContext context) {
         while (!isStopped) {
             try {
-                if (!session.isLeading()) {
+                if (session == null || !session.isLeading()) {
                     context.store().refreshCache();
                 }
             } catch (IOException | RuntimeException exception) {
@@ -88,10 +108,8 @@ final class SourceFollower {
         }
     }
 
-    private synchronized boolean prepareSession() {
-        if (!isStopped) {
-            session = session.createSuccessor();
-        }
+    private synchronized boolean setSession(SourceSession next) {
+        session = next;
         return !isStopped;
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.trino;
 
+import io.livemirror.core.io.LibpqTls;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.Properties;
  * @param connectsToReplicas whether a split prefers the addresses that its serving replicas advertise to {@code servers}
  * @param driverProperties the credentials, TLS settings and timeouts, as pgjdbc names them
  */
-record CatalogOptions(List<String> servers, boolean connectsToReplicas, Properties driverProperties) {
+record CatalogOptions(List<String> servers, boolean connectsToReplicas, Properties driverProperties, LibpqTls tls) {
     private static final String SERVERS = "livemirror.servers";
     private static final String USER = "livemirror.user";
     private static final String PASSWORD = "livemirror.password";
@@ -54,7 +55,8 @@ record CatalogOptions(List<String> servers, boolean connectsToReplicas, Properti
                 Arrays.stream(servers.split(",", -1)).map(String::strip).toList(),
                 Boolean.parseBoolean(
                         readProperty(properties, CONNECT_TO_REPLICAS, "true", "(?i)true|false", "true or false")),
-                driver);
+                driver,
+                LibpqTls.parseOptions(driver));
     }
 
     private static String readProperty(

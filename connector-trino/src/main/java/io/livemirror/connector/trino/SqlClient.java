@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.postgresql.Driver;
 
@@ -27,8 +26,7 @@ final class SqlClient {
                 addresses.stream().distinct().collect(Collectors.joining(",", "jdbc:postgresql://", "/livemirror"));
         try {
             // DriverManager does not find drivers in a plugin's class loader.
-            return new SqlConnection(
-                    Objects.requireNonNull(new Driver().connect(url, options.driverProperties()), url));
+            return new SqlConnection(options.tls().openConnection(new Driver(), url, options.driverProperties()));
         } catch (SQLException e) {
             throw ConnectorError.convertFailure(e);
         }

@@ -85,6 +85,20 @@ class SecureConnectionTest {
     }
 
     @Test
+    void requireModeVerifiesWithARootCertificate() {
+        SqlClient client = new SqlClient(CatalogOptions.parse(Map.of(
+                "livemirror.servers",
+                server,
+                "livemirror.password",
+                password,
+                "livemirror.ssl-mode",
+                "require",
+                "livemirror.ssl-root-certificate",
+                directory.resolve("other/ca.crt").toString())));
+        assertThatThrownBy(() -> client.openConnection(List.of())).hasMessageContaining("SSL error");
+    }
+
+    @Test
     void namesAnInvalidProperty() {
         assertThatThrownBy(() -> CatalogOptions.parse(Map.of()))
                 .hasMessageContaining("livemirror.servers is '', expected HOST:PORT");

@@ -25,6 +25,7 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +37,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The life cycle of sources: CREATE SOURCE, ALTER SOURCE, and the work that follows FINISH and DROP. */
 public final class SourceStatements {
@@ -71,21 +71,27 @@ public final class SourceStatements {
                 warnings.accept("source \"" + previous.name() + "\" is finished once its log is available");
             }
             PostgresOrigin origin = previous.postgres();
-            if (origin != null && (current == null || isFinishedNow || isMoved(origin, current.postgres()))) {
-                try {
-                    connector.releaseSource(previous.id(), previous.name(), origin);
-                } catch (LivemirrorException exception) {
-                    warnings.accept(exception.getMessage());
-                }
+            if (origin == null) {
+                continue;
+            }
+            PostgresOrigin next = current == null ? null : current.postgres();
+            boolean isUrlReplaced = next == null || !next.connectionUrl().equals(origin.connectionUrl());
+            // After CONNECTION ... RELOAD, the old slot can be on a server to which no session connects again.
+            if (next == null || isFinishedNow || (isUrlReplaced && next.slotGeneration() != origin.slotGeneration())) {
+                runOrWarn(() -> connector.releaseSource(previous.id(), previous.name(), origin), warnings);
+            }
+            if (isUrlReplaced) {
+                runOrWarn(() -> connector.eraseUrl(origin.connectionUrl()), warnings);
             }
         }
     }
 
-    /** Returns whether the slot of {@code previous} can remain on a server to which no session connects again. */
-    private static boolean isMoved(PostgresOrigin previous, @Nullable PostgresOrigin current) {
-        return current != null
-                && current.slotGeneration() != previous.slotGeneration()
-                && !current.connectionUrl().equals(previous.connectionUrl());
+    private static void runOrWarn(Runnable action, Consumer<String> warnings) {
+        try {
+            action.run();
+        } catch (LivemirrorException exception) {
+            warnings.accept(exception.getMessage());
+        }
     }
 
     CatalogChange compileCreate(CreateSource create, Catalog catalog) {
@@ -99,25 +105,27 @@ public final class SourceStatements {
         if (create.postgresUrl() != null && create.publication() == null) {
             throw new LivemirrorException(SqlState.SYNTAX_ERROR, "a source FROM POSTGRES needs PUBLICATION 'name'");
         }
+        String url = catalog.findSource(name) == null ? create.postgresUrl() : null;
+        List<String> warnings = new ArrayList<>();
+        List<TableSchema> publishedTables = url == null
+                ? List.of()
+                : connector.checkSource(name, url, Objects.requireNonNull(create.publication()), warnings::add);
         PostgresOrigin origin = create.postgresUrl() == null
                 ? null
                 : new PostgresOrigin(
-                        create.postgresUrl(),
+                        connector.encryptUrl(create.postgresUrl()),
                         Objects.requireNonNull(create.publication()),
                         create.options(),
                         Map.of(),
                         catalog.identity().incarnationId(),
                         0);
-        List<TableSchema> publishedTables = origin == null || catalog.findSource(name) != null
-                ? List.of()
-                : connector.checkSource(name, origin.connectionUrl(), origin.publicationName());
         return new CatalogChange("CREATE SOURCE", (editor, notices) -> {
             if (editor.getCatalog().findSource(name) != null) {
                 CatalogObjects.reportDuplicate(
                         SqlState.DUPLICATE_OBJECT, "source", name, create.ifNotExists(), notices);
                 return;
             }
-            publishedTables.forEach(table -> addPublishedTable(editor, table, staged, notices));
+            publishedTables.forEach(table -> addPublishedTable(editor, table, staged, notices)); warnings.forEach(notices);
             editor.createSource(name, staged, origin);
         });
     }
@@ -142,9 +150,9 @@ public final class SourceStatements {
 
     CatalogChange compileConnectionChange(SetSourceConnection change, Catalog catalog) {
         SourceDefinition source = getPostgresSource(catalog, change.name());
-        OriginEdit edit =
-                (origin, current, _) -> (change.reloads() ? replaceSlot(change.name(), origin, current) : origin)
-                        .withConnectionUrl(change.postgresUrl());
+        String storedUrl = connector.encryptUrl(change.postgresUrl());
+        OriginEdit edit = (origin, current, _) ->
+                (change.reloads() ? replaceSlot(change.name(), origin, current) : origin).withConnectionUrl(storedUrl);
         connector.checkConnectionChange(
                 source.id(), edit.editOrigin(Objects.requireNonNull(source.postgres()), catalog, _ -> {}));
         return compileOriginEdit(change.name(), edit);

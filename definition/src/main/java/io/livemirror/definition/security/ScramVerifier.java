@@ -4,6 +4,7 @@ import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** A stored SCRAM-SHA-256 password, in PostgreSQL's format {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}. */
 public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
@@ -36,13 +36,17 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
 
     /**
      * Returns the role's verifier. If the role is missing or has no password, no password matches the result and its
-     * salt is stable, so a client cannot test which roles exist.
+     * salt is the same on every node, so a client cannot test which roles exist.
      */
-    public static ScramVerifier forRole(String roleName, @Nullable RoleDefinition role) {
+    public static ScramVerifier forRole(Catalog catalog, String roleName) {
+        RoleDefinition role = catalog.findRole(roleName);
         if (role != null && role.scramVerifier() != null) {
             return parse(role.scramVerifier());
         }
-        byte[] digest = ScramFunctions.hmac(SCRAM_SHA_256, PROCESS_SECRET, roleName.getBytes(StandardCharsets.UTF_8));
+        byte[] digest = ScramFunctions.hmac(
+                SCRAM_SHA_256,
+                catalog.clusterId().getBytes(StandardCharsets.UTF_8),
+                roleName.getBytes(StandardCharsets.UTF_8));
         return new ScramVerifier(ITERATION_COUNT, Arrays.copyOf(digest, SALT_BYTES), PROCESS_SECRET, PROCESS_SECRET);
     }
 

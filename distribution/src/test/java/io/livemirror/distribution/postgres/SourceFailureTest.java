@@ -24,7 +24,7 @@ class SourceFailureTest extends MirrorTestBase {
     private static final String CREATE_TABLE =
             "CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item VALUES (1, 'a')";
     private static final String LIST_SLOTS =
-            "SELECT slot_name, active_pid FROM pg_replication_slots WHERE database = current_database()";
+            "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()";
     private static TestPostgres oldestPostgres;
 
     @BeforeAll
@@ -84,6 +84,9 @@ class SourceFailureTest extends MirrorTestBase {
     void copiedClusterTouchesOnlyItsOwnSlot() throws Exception {
         startMirroring(18);
         List<String> originalSlots = shard.queryRows(LIST_SLOTS);
+        String leaderNodeId = queryStatus(shard, "leader_node_id");
+        String listSenders = LIST_SLOTS.replace("slot_name", "active_pid");
+        List<String> senderPids = shard.queryRows(listSenders);
         Path directory = Files.createTempDirectory("livemirror-copy");
         Commands.run(
                         new ProcessBuilder(
@@ -109,6 +112,11 @@ class SourceFailureTest extends MirrorTestBase {
         }
         assertThat(shard.queryRows(LIST_SLOTS)).isEqualTo(originalSlots);
         assertEqualNow(shard, "TABLE item");
+        if (!shard.queryRows(listSenders).equals(senderPids)) {
+            assertThat(queryStatus(shard, "leader_node_id"))
+                    .as("only a new leader replaces the WAL sender")
+                    .isNotEqualTo(leaderNodeId);
+        }
     }
 
     @ParameterizedTest
@@ -208,7 +216,8 @@ class SourceFailureTest extends MirrorTestBase {
         waitUntil(() ->
                 assertThatThrownBy(() -> cluster.execute(activate)).hasMessageContainingAll("it is loading", "event"));
 
-        shard.execute("TRUNCATE event; INSERT INTO event VALUES (1, '294270-01-01')");
+        // The load holds a lock on the table, and must release it.
+        shard.execute("SET lock_timeout = '1min'; TRUNCATE event; INSERT INTO event VALUES (1, '294270-01-01')");
         cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
         waitUntil(() -> assertThatThrownBy(() -> cluster.execute(activate)).hasMessageContaining("it has failed"));
         shard.execute("UPDATE event SET due = NULL");

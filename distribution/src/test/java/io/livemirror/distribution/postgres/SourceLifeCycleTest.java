@@ -8,6 +8,7 @@ import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.TestPostgres;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,34 @@ class SourceLifeCycleTest extends MirrorTestBase {
                 .hasMessageContaining("does not exist")
                 .hasMessageNotContaining("secret");
         assertThat(shard.queryRows(COUNT_SLOTS)).containsExactly("0");
+    }
+
+    @Test
+    void checkAndCreateNameReferenceTablesOpaqueColumnsAndCollations() throws Exception {
+        Shard second = createShard();
+        for (Shard database : List.of(shard, second)) {
+            database.execute("""
+    CREATE COLLATION german (provider = icu, locale = 'de');
+    CREATE TABLE depot (id int PRIMARY KEY, city text COLLATE german, code text, area box);
+    INSERT INTO depot VALUES (1, 'Ulm', 'U');
+    CREATE TABLE parcel (id text PRIMARY KEY, depot_id int REFERENCES depot);
+    INSERT INTO parcel VALUES (current_database(), 1)""");
+        }
+        assertThat(Commands.runLivemirror("source", "check", shard.formatUrl()).stderr())
+                .contains(
+                        "\"depot\" looks like a reference table",
+                        "opaque type box",
+                        "collation public.german",
+                        "\"city\"")
+                .doesNotContain("parcel", "\"code\"");
+
+        cluster.execute(shard.formatCreateSource());
+        String port = Integer.toString(cluster.getNode(1).sqlPort());
+        assertThat(Commands.runLivemirror("sql", "--port", port, "-c", second.formatCreateSource())
+                        .stderr())
+                .contains(
+                        "\"depot\" SET REFERENCE SOURCE " + shard.name(), "opaque type box", "collation public.german")
+                .doesNotContain("parcel");
     }
 
     @Test

@@ -120,9 +120,10 @@ final class StartupHandler {
     }
 
     private void authenticateRole(String roleName) throws IOException {
-        RoleDefinition role = service.findRole(roleName);
+        Catalog catalog = service.getCatalog();
+        RoleDefinition role = catalog.findRole(roleName);
         if (options.requiresPassword() || (role != null && role.scramVerifier() != null)) {
-            verifyPassword(roleName, ScramVerifier.forRole(roleName, role));
+            verifyPassword(roleName, ScramVerifier.forRole(catalog, roleName));
         }
         socket.getResponses().writeAuthentication(AUTHENTICATION_OK, new byte[0]);
     }

@@ -33,7 +33,8 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             KeepAlive.class,
             Redirect.class,
             Failure.class,
-            IngestMessage.Accepted.class);
+            IngestMessage.Accepted.class,
+            IngestMessage.Challenge.class);
 
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final int MAX_REQUEST_BYTES = 16 << 10;

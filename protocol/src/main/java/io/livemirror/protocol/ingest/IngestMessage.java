@@ -24,6 +24,10 @@ public sealed interface IngestMessage {
             boolean opensStream,
             @Nullable ConnectionAttempt attempt)
             implements IngestMessage {
+        public Request withPassword(String newPassword) {
+            return new Request(protocolVersion, user, newPassword, sourceName, opensStream, attempt);
+        }
+
         @Override
         public String toString() {
             return "Request[user=%s, sourceName=%s]".formatted(user, sourceName);
@@ -38,6 +42,12 @@ public sealed interface IngestMessage {
     record Description(
             List<TableSchema> tables, List<String> servers, Map<Integer, Map<String, Integer>> formerColumnIds)
             implements IngestMessage {}
+
+    /**
+     * The first SCRAM-SHA-256 message of each side. A client that has a password and no TLS exchanges these before its
+     * {@link Request}, whose password is then the final SCRAM message.
+     */
+    record Challenge(String user, String scramMessage) implements IngestMessage {}
 
     /** An encoded change batch. */
     record Changes(byte[] encodedBatch) implements IngestMessage {}

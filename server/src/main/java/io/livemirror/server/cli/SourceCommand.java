@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +39,8 @@ final class SourceCommand {
                     String publicationName) {
         SourceChecker.Report report = SourceChecker.checkServer(
                 new SourceServer(url), publicationName == null ? List.of() : List.of(publicationName));
-        report.warnings().forEach(warning -> System.err.println("warning: " + warning));
+        Stream.concat(report.warnings().stream(), report.referenceTableWarnings().stream())
+                .forEach(warning -> System.err.println("warning: " + warning));
         report.problems().forEach(problem -> System.err.println("livemirror: " + problem));
         if (report.problems().isEmpty()) {
             System.out.println("The source can be mirrored. Published tables: "

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,16 @@ import org.slf4j.LoggerFactory;
 public final class HttpListener implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
     private static final int MAX_BODY_BYTES = 1 << 20;
+
+    private static final int MAX_CONNECTION_COUNT = 256;
+    /** The time in which a client must send its request, and the time in which it must read the response. */
+    private static final int TRANSFER_TIMEOUT_SECONDS = 20;
+
+    static {
+        // The JDK's server has no other way to set these, and reads them once.
+        System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
+        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", Integer.toString(TRANSFER_TIMEOUT_SECONDS));
+    }
 
     private final HttpServer server;
     private final String scheme;
@@ -59,8 +71,12 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private void handleExchange(HttpExchange exchange) throws IOException {
+        CompletableFuture<Boolean> timeout = new CompletableFuture<>();
         try (exchange) {
             HttpResponse response = createResponse(exchange);
+            // An interrupt closes the connection. The JDK's own response timeout would also count a query's time.
+            var _ = timeout.completeOnTimeout(true, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .thenRun(Thread.currentThread()::interrupt);
             Headers headers = exchange.getResponseHeaders();
             headers.set("Content-Type", response.contentType());
             headers.set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'");
@@ -74,6 +90,8 @@ public final class HttpListener implements AutoCloseable {
             if (sendsBody) {
                 exchange.getResponseBody().write(response.body());
             }
+        } finally {
+            timeout.cancel(false);
         }
     }
 
@@ -99,7 +117,8 @@ public final class HttpListener implements AutoCloseable {
                     exchange.getRequestMethod(),
                     exchange.getRequestURI().getPath(),
                     headers.getFirst("Authorization"),
-                    body);
+                    body,
+                    exchange.getRemoteAddress().getAddress().getHostAddress());
         } catch (LivemirrorException e) {
             return HttpResponse.fromException(e);
         } catch (RuntimeException e) {

@@ -49,14 +49,15 @@ public record HttpRoutes(
             "/sources.js", JAVASCRIPT,
             "/table.js", JAVASCRIPT);
 
-    HttpResponse respond(String method, String path, @Nullable String authorization, byte[] body) throws IOException {
+    HttpResponse respond(String method, String path, @Nullable String authorization, byte[] body, String clientAddress)
+            throws IOException {
         if (path.equals("/health") || path.equals("/health/ready")) {
             boolean isReady = readiness.getAsBoolean();
             return HttpResponse.createJson(
                     isReady || path.equals("/health") ? HTTP_OK : HTTP_UNAVAILABLE,
                     Map.of("alive", true, "ready", isReady));
         }
-        RoleDefinition role = authenticate(authorization);
+        RoleDefinition role = authenticate(authorization, clientAddress);
         if (path.startsWith("/api/")) {
             return method.equals("POST")
                     ? callApi(role, path, parseBody(body))
@@ -100,15 +101,18 @@ public record HttpRoutes(
         }
     }
 
-    private RoleDefinition authenticate(@Nullable String authorization) {
+    private RoleDefinition authenticate(@Nullable String authorization, String clientAddress) {
         if (authorization == null) {
-            return authenticator.authenticate(Catalog.DEFAULT_NAME, null);
+            return authenticator.authenticate(Catalog.DEFAULT_NAME, null, null);
         }
         try {
             String[] credentials = new String(
                             Base64.getDecoder().decode(authorization.replaceFirst("(?i)^Basic +", "")), UTF_8)
                     .split(":", 2);
-            return authenticator.authenticate(credentials[0], credentials.length == 2 ? credentials[1] : null);
+            return authenticator.authenticate(
+                    credentials[0],
+                    credentials.length == 2 ? credentials[1] : null,
+                    "an HTTP request from " + clientAddress);
         } catch (IllegalArgumentException e) {
             throw new LivemirrorException(
                     SqlState.INVALID_PASSWORD, "the Authorization header is not Basic authentication", e);

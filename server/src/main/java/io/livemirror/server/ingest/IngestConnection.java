@@ -11,6 +11,7 @@ import io.livemirror.cluster.source.IngestService;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.security.ScramExchange;
 import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.ingest.IngestMessage;
@@ -36,6 +37,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     /** How long a connection may exist without a stream, before its request or after its last response. */
     private static final long IDLE_TIMEOUT_SECONDS = 30;
 
+    private record Login(String user, ScramExchange exchange) {}
+
     private final Channel socket;
     private final IngestCodec codec;
     private final CatalogService catalogs;
@@ -43,6 +46,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private final IngestService ingestService;
     private @Nullable IngestStream stream;
     private @Nullable ConnectionAttempt attempt;
+    private @Nullable Login login;
     private int roleId;
     private int sourceId;
     private long authorizedVersion;
@@ -75,6 +79,11 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
         if (message instanceof Changes(byte[] encodedBatch) && stream != null) {
             checkStillAuthorized();
             stream.appendBatch(encodedBatch);
+        } else if (message instanceof IngestMessage.Challenge(String user, String scramMessage)
+                && login == null
+                && !hasRequest) {
+            login = new Login(user, authenticator.startExchange(user, scramMessage));
+            var _ = socket.writeAndFlush(new IngestMessage.Challenge(user, login.exchange.getServerFirstMessage()));
         } else if (message instanceof Request request && !hasRequest) {
             hasRequest = true;
             attempt = request.attempt();
@@ -147,7 +156,11 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             if (request.protocolVersion() != IngestMessage.PROTOCOL_VERSION) {
                 throw LivemirrorException.createUnsupported("ingest protocol version " + request.protocolVersion());
             }
-            RoleDefinition role = authenticator.authenticate(request.user(), request.password());
+            String client = "an ingest connection from " + socket.remoteAddress();
+            RoleDefinition role = login == null
+                    ? authenticator.authenticate(request.user(), request.password(), client)
+                    : authenticator.authenticateProof(
+                            login.user, login.exchange, String.valueOf(request.password()), client);
             SourceDefinition source = request.sourceName() == null ? null : findSource(request.sourceName(), role);
             if (source != null && request.opensStream()) {
                 socket.eventLoop().execute(() -> openStream(role, source));

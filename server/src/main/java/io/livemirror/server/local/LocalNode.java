@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.PrivateFiles;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.node.NodeLauncher;
 import io.livemirror.server.node.NodeMain;
@@ -64,8 +65,8 @@ final class LocalNode {
 
     /** Starts the process, and returns it without waiting. */
     Process start() throws IOException {
-        Files.createDirectories(clusterDirectory.resolve("run"));
-        Files.createDirectories(clusterDirectory.resolve("logs"));
+        PrivateFiles.restrictAccess(Files.createDirectories(clusterDirectory.resolve("run")));
+        PrivateFiles.restrictAccess(Files.createDirectories(clusterDirectory.resolve("logs")));
         writeConfig();
         List<String> command = new ArrayList<>();
         // Its own session keeps the node running when the terminal closes or sends an interrupt. It has a cost: with

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ final class DataDirectory implements AutoCloseable {
 
     DataDirectory(Path root) throws IOException {
         this.root = Files.createDirectories(root);
+        PrivateFiles.restrictAccess(root);
         lockFile = FileChannel.open(root.resolve("lock"), CREATE, StandardOpenOption.WRITE);
         if (lockFile.tryLock() == null) {
             lockFile.close();

@@ -21,6 +21,7 @@ import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceHostOptions;
 import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.connector.postgres.PostgresConnector;
+import io.livemirror.connector.postgres.UrlCipher;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.ThreadPriority;
@@ -127,6 +128,8 @@ final class Node {
                 new NodeIdentity(
                         config.node(), directory.assignDiskId(), directory.hasLog(), describeStoreLocation())));
         directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
+        UrlCipher cipher = new UrlCipher(objectStore, () -> SecurityDirectory.readSecrets(security));
+        cipher.encryptStoredUrls(catalogs);
         Transport transport = startTransport(catalogs);
         CatalogPropagator propagator = addService(CatalogPropagator.start(catalogs, transport));
         setFirstPassword(catalogs);
@@ -152,7 +155,7 @@ final class Node {
                 host.getWatermarks(),
                 host));
         PostgresConnector connector = addService(PostgresConnector.start(
-                config.node().id(), catalogs, host, queries, objectStore, directory.resolve("load-spool")));
+                config.node().id(), catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool")));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));
@@ -187,7 +190,8 @@ final class Node {
 
     private ObjectStore openObjectStore(DataDirectory directory) throws IOException {
         ObjectStore objectStore = config.s3() == null
-                ? new DirectoryObjectStore(Objects.requireNonNull(config.objectDirectory()))
+                ? DirectoryObjectStore.openForNode(
+                        Objects.requireNonNull(config.objectDirectory()), directory.resolve("object-cache"))
                 : new S3ObjectStore(config.s3(), directory.resolve("object-cache"));
         ObjectStoreCheck.checkPutIfAbsent(objectStore);
         return objectStore;

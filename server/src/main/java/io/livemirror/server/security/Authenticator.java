@@ -4,11 +4,17 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.security.ScramExchange;
 import io.livemirror.definition.security.ScramVerifier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Checks the credentials of ingest and HTTP clients, which send their password inside TLS. */
+/** Checks the credentials of ingest and HTTP clients, and logs each failure. */
 public final class Authenticator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
+
     private final CatalogService catalogs;
     private final boolean requiresPassword;
 
@@ -18,14 +24,46 @@ public final class Authenticator {
         this.requiresPassword = requiresPassword;
     }
 
-    /** Returns the role, or throws an error that does not reveal whether it exists. */
-    public RoleDefinition authenticate(String user, @Nullable String password) {
+    /** Starts the login of a client that has no TLS, and so does not send its password. */
+    public ScramExchange startExchange(String user, String clientFirstMessage) {
+        return new ScramExchange(
+                ScramVerifier.forRole(catalogs.getCatalog(), user),
+                null,
+                ScramExchange.listMechanisms(false).getFirst(),
+                clientFirstMessage);
+    }
+
+    /** Completes the {@code exchange} that was started for {@code user}. */
+    public RoleDefinition authenticateProof(
+            String user, ScramExchange exchange, String clientFinalMessage, String client) {
+        return admitRole(user, client, () -> exchange.verifyProof(clientFinalMessage) != null);
+    }
+
+    /**
+     * Returns the role, or throws an error that does not reveal whether it exists.
+     *
+     * @param client names the connection in the log, or is null if a failure is no attempt to log in
+     */
+    public RoleDefinition authenticate(String user, @Nullable String password, @Nullable String client) {
+        return admitRole(
+                user,
+                client,
+                () -> password != null
+                        && ScramVerifier.forRole(catalogs.getCatalog(), user).matchesPassword(password));
+    }
+
+    private RoleDefinition admitRole(String user, @Nullable String client, BooleanSupplier passwordCheck) {
         RoleDefinition role = catalogs.getCatalog().findRole(user);
-        boolean isAdmitted = role != null && role.scramVerifier() == null && !requiresPassword;
-        if (!isAdmitted && password != null && !password.isEmpty()) {
-            isAdmitted = ScramVerifier.forRole(user, role).matchesPassword(password);
-        }
+        boolean isAdmitted =
+                (role != null && role.scramVerifier() == null && !requiresPassword) || passwordCheck.getAsBoolean();
         if (role == null || !role.canLogin() || !isAdmitted) {
+            if (client != null) {
+                // An unknown name is not logged, because it can be a mistyped password.
+                LOGGER.info(
+                        "Refused {}: password authentication failed for {}",
+                        client,
+                        role == null ? "an unknown role" : "role " + role.name());
+            }
             throw new LivemirrorException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(user));
         }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.livemirror.client.ClientOptions;
 import io.livemirror.client.ServerAddresses;
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -36,6 +38,7 @@ public record Credentials(
     /** The administrator of a cluster that has no security directory. */
     public static final Credentials INSECURE = new Credentials(Catalog.DEFAULT_NAME, null, null);
 
+    private static final String CLEAR_PASSWORD_VARIABLE = "LIVEMIRROR_ALLOW_CLEAR_PASSWORD";
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(15);
 
@@ -60,6 +63,15 @@ public record Credentials(
 
     public HttpRequest.Builder prepareHttpRequest(String hostAndPort, String path) {
         var _ = ServerAddresses.parse(hostAndPort);
+        if (caCertificate == null
+                && password != null
+                && !password.isEmpty()
+                && System.getenv(CLEAR_PASSWORD_VARIABLE) == null) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "HTTP would send the password without TLS; pass --ca-certificate, or set " + CLEAR_PASSWORD_VARIABLE
+                            + " if the cluster has no security_directory");
+        }
         String credentials = user + ":" + Objects.requireNonNullElse(password, "");
         return HttpRequest.newBuilder(URI.create((caCertificate == null ? "http://" : "https://") + hostAndPort + path))
                 .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
@@ -89,6 +101,7 @@ public record Credentials(
     /** Opens a SQL connection with {@code properties} and the credentials. */
     public Connection connect(String hostAndPort, Properties properties) throws SQLException {
         properties.setProperty("user", user);
+        properties.setProperty("requireAuth", "scram-sha-256,none");
         if (password != null) {
             properties.setProperty("password", password);
         }

@@ -1,5 +1,7 @@
 package io.livemirror.server.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -11,9 +13,12 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** The files that secure a node, as {@code livemirror security init} writes them. */
 public record SecurityDirectory(Path path) {
@@ -23,6 +28,24 @@ public record SecurityDirectory(Path path) {
     static final String AUTHORITY_KEY = "ca.key";
     static final String NODE_CERTIFICATE = "node.crt";
     static final String NODE_KEY = "node.key";
+    static final String SECRET_KEY = "secret.key";
+
+    /**
+     * Returns the secrets of source URLs, strongest first. The node's private key serves a directory that has no secret.key,
+     * and a constant serves a cluster that has no {@code directory}.
+     */
+    public static List<byte[]> readSecrets(@Nullable SecurityDirectory directory) throws IOException {
+        List<byte[]> secrets = new ArrayList<>();
+        for (String name : List.of(SECRET_KEY, NODE_KEY)) {
+            if (directory != null && Files.exists(directory.path.resolve(name))) {
+                secrets.add(Files.readString(directory.path.resolve(name), ISO_8859_1)
+                        .strip()
+                        .getBytes(ISO_8859_1));
+            }
+        }
+        secrets.add(new byte[1]);
+        return secrets;
+    }
 
     /** Returns the TLS settings of the ports that clients use; clients authenticate with a password. */
     public SslContext createListenerTls() {

@@ -39,7 +39,7 @@ public final class SecurityInitializer {
     private static final X500Name AUTHORITY_NAME = new X500Name("CN=Livemirror cluster authority");
     private static final X500Name NODE_NAME = new X500Name("CN=Livemirror node");
     private static final Duration VALIDITY = Duration.ofDays(3650);
-    private static final int PASSWORD_BYTES = 24;
+    private static final int SECRET_BYTES = 24;
     private static final int SERIAL_NUMBER_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -81,13 +81,14 @@ public final class SecurityInitializer {
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot create certificates: " + e.getMessage(), e);
         }
-        byte[] password = new byte[PASSWORD_BYTES];
-        RANDOM.nextBytes(password);
-        writeFile(
-                directory,
-                SecurityDirectory.ADMINISTRATOR_PASSWORD,
-                Base64.getUrlEncoder().encodeToString(password) + "\n",
-                true);
+        writeFile(directory, SecurityDirectory.ADMINISTRATOR_PASSWORD, generateSecret(), true);
+        writeFile(directory, SecurityDirectory.SECRET_KEY, generateSecret(), true);
+    }
+
+    private static String generateSecret() {
+        byte[] secret = new byte[SECRET_BYTES];
+        RANDOM.nextBytes(secret);
+        return Base64.getUrlEncoder().encodeToString(secret) + "\n";
     }
 
     private static X509v3CertificateBuilder startCertificate(X500Name subject, KeyPair keys, KeyPair authority)

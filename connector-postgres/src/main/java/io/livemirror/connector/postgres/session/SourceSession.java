@@ -18,12 +18,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows a source from its saved position until this node stops leading it or anything fails. It has five threads: the
- * stream, its confirmations, the heartbeats, the catalog poll and the loads. Nothing is repaired in place: the next session starts afresh.
+ * Follows a source from its saved position until this node stops leading it or anything fails. It has six threads: the
+ * stream, its confirmations, the heartbeats, the catalog poll, the loads and the poll of their locks. Nothing is repaired in place: the next session starts afresh.
  */
 public final class SourceSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
     private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LOCK_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ConnectorContext context;
@@ -138,6 +139,7 @@ public final class SourceSession {
                         watcher::getDetectorExpression,
                         context.options().heartbeatIntervalMicros() * 1000));
         scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
+        scope.startThread(context.formatThreadName("locks"), this::watchLocks);
         scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
         new StreamApplier(context, followed, watcher, scope, start.stream()).applyStream();
     }
@@ -165,6 +167,21 @@ public final class SourceSession {
             context.store().deleteStatesBefore(savedId);
         } catch (IOException exception) {
             LOGGER.warn("Cannot delete the old states of source {}: {}", context.sourceName(), exception.getMessage());
+        }
+    }
+
+    private void watchLocks() throws InterruptedException {
+        while (true) {
+            scope.sleepNanos(LOCK_POLL_NANOS);
+            try {
+                if (context.server().closeBlockingConnections()) {
+                    LOGGER.info(
+                            "A load of source {} blocked a statement on the server, so it will restart",
+                            context.sourceName());
+                }
+            } catch (SQLException exception) {
+                LOGGER.debug("Cannot read the locks of source {}", context.sourceName(), exception);
+            }
         }
     }
 

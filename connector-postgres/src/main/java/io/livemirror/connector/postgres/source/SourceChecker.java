@@ -13,11 +13,17 @@ public final class SourceChecker {
      * The result of a check. Each message says how to fix what it reports.
      *
      * @param problems what prevents mirroring
+     * @param referenceTableWarnings those that one shard's definitions suggest
      */
-    public record Report(List<String> problems, List<String> warnings, List<PublishedTable> tables) {}
+    public record Report(
+            List<String> problems,
+            List<String> warnings,
+            List<String> referenceTableWarnings,
+            List<PublishedTable> tables) {}
 
     private final SourceConnection connection;
-    private final Report report = new Report(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    private final Report report =
+            new Report(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
 
     private SourceChecker(SourceConnection connection) {
         this.connection = connection;
@@ -37,6 +43,9 @@ public final class SourceChecker {
                 checker.checkReplicationLogin(server);
             }
             checker.checkPublications(publicationNames);
+            SchemaAdvisor advisor = new SchemaAdvisor(connection, checker.report.tables);
+            checker.report.warnings.addAll(advisor.describeColumns());
+            checker.report.referenceTableWarnings.addAll(advisor.describeReferenceTables());
             return checker.report;
         } catch (SQLException exception) {
             throw server.convertFailure(exception);

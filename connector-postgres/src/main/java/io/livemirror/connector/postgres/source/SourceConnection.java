@@ -20,6 +20,7 @@ public final class SourceConnection implements AutoCloseable {
     }
 
     private final Connection connection;
+    private volatile boolean isClosed;
 
     public SourceConnection(Connection connection) {
         this.connection = connection;
@@ -31,6 +32,14 @@ public final class SourceConnection implements AutoCloseable {
 
     public int getMajorVersion() throws SQLException {
         return connection.getMetaData().getDatabaseMajorVersion();
+    }
+
+    int getBackendPid() throws SQLException {
+        return connection.unwrap(BaseConnection.class).getBackendPID();
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     public CopyManager getCopyManager() throws SQLException {
@@ -72,6 +81,7 @@ public final class SourceConnection implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         try {
             connection.abort(Runnable::run);
         } catch (SQLException exception) {

@@ -2,14 +2,16 @@ package io.livemirror.connector.postgres.source;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.LibpqTls;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
@@ -38,7 +40,9 @@ public final class SourceServer {
             "channel_binding",
             "channelBinding",
             "connect_timeout",
-            "connectTimeout");
+            "connectTimeout",
+            "require_auth",
+            "requireAuth");
     /** They make the text of every value exact and the same on each connection, and keep policies from hiding rows. */
     private static final String SESSION_SETTINGS = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
@@ -57,6 +61,8 @@ public final class SourceServer {
 
     private final String address;
     private final String jdbcUrl;
+    private final LibpqTls tls;
+    private final Map<Integer, SourceConnection> bulkConnectionsByPid = new ConcurrentHashMap<>();
     private final Properties properties = new Properties();
 
     public SourceServer(String url) {
@@ -89,6 +95,11 @@ public final class SourceServer {
             }
             properties.setProperty(name, decodeText(nameAndValue[1]));
         }
+        try {
+            tls = LibpqTls.parseOptions(properties);
+        } catch (IllegalArgumentException exception) {
+            throw createInvalidUrl(String.valueOf(exception.getMessage()));
+        }
     }
 
     public SourceConnection connect(Purpose purpose) throws SQLException {
@@ -101,11 +112,12 @@ public final class SourceServer {
             all.setProperty("preferQueryMode", "simple");
             all.setProperty("assumeMinServerVersion", "10");
         }
-        Connection connection = new Driver().connect(jdbcUrl, all);
-        SourceConnection source =
-                new SourceConnection(Objects.requireNonNull(connection, "the driver refused the URL"));
+        SourceConnection source = new SourceConnection(tls.openConnection(new Driver(), jdbcUrl, all));
         try {
             source.execute(SESSION_SETTINGS);
+            if (purpose == Purpose.BULK) {
+                bulkConnectionsByPid.put(source.getBackendPid(), source);
+            }
             if (source.getMajorVersion() >= 17) {
                 source.execute("SET transaction_timeout = 0");
             }
@@ -114,6 +126,29 @@ public final class SourceServer {
             throw exception;
         }
         return source;
+    }
+
+    /**
+     * Closes each BULK connection for whose lock another session has waited a second, and returns whether there was one. All
+     * writes to a table queue behind DDL that waits for a load.
+     */
+    public boolean closeBlockingConnections() throws SQLException {
+        bulkConnectionsByPid.values().removeIf(SourceConnection::isClosed);
+        if (bulkConnectionsByPid.isEmpty()) {
+            return false;
+        }
+        try (SourceConnection connection = connect(Purpose.CONTROL)) {
+            List<SourceConnection> blocking = connection
+                    .queryRows(
+                            "SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE waitstart < now() - interval '1 s'",
+                            row -> row.getInt(1))
+                    .stream()
+                    .map(bulkConnectionsByPid::get)
+                    .filter(Objects::nonNull)
+                    .toList();
+            blocking.forEach(SourceConnection::close);
+            return !blocking.isEmpty();
+        }
     }
 
     /** Returns an error that names this server and keeps its SQLSTATE. */

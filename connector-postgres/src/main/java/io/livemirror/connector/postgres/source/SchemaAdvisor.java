@@ -1,0 +1,130 @@
+package io.livemirror.connector.postgres.source;
+
+import io.livemirror.core.type.TypeKind;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the tables and columns that can be mirrored, but on which a query's answer would surprise its author. */
+public record SchemaAdvisor(SourceConnection connection, List<PublishedTable> tables) {
+    private static final int SAMPLE_ROW_COUNT = 100;
+    /** In code point order. Every linguistic collation orders some of them otherwise. */
+    private static final String ORDERED_TEXTS = "{-b,10,9,B,Z,_,a,z}";
+
+    private record Collation(String columnName, String name) {}
+
+    public static String formatReferenceAdvice(PublishedTable table, String evidence, String sourceName) {
+        return "table %s looks like a reference table, since %s. If every shard has a copy, joins repeat its rows; run ALTER TABLE %1$s SET REFERENCE SOURCE %3$s"
+                .formatted(table.formatName(), evidence, sourceName);
+    }
+
+    /** Judges by one shard's definitions alone which tables every shard may have a copy of. */
+    List<String> describeReferenceTables() throws SQLException {
+        String shardKeyName = findShardKeyName();
+        List<String> warnings = new ArrayList<>();
+        for (PublishedTable table : tables) {
+            if (shardKeyName != null) {
+                if (table.columns().stream().noneMatch(column -> column.name().equals(shardKeyName))) {
+                    warnings.add(formatReferenceAdvice(
+                            table, "it lacks the column " + shardKeyName + " that most tables have", "..."));
+                }
+            } else if (isLookupTable(table)) {
+                warnings.add(formatReferenceAdvice(table, "it is small, and only the target of foreign keys", "..."));
+            }
+        }
+        return warnings;
+    }
+
+    /** Returns, by table name, a checksum of the first rows in key order of each table that has rows. */
+    public Map<String, String> sampleTables() throws SQLException {
+        Map<String, String> checksums = new HashMap<>();
+        connection.execute("SET statement_timeout = '2s'");
+        for (PublishedTable table : tables) {
+            if (table.keyProblem() == null) {
+                String keys = table.keyNames().stream()
+                        .map(SourceConnection::quoteName)
+                        .collect(Collectors.joining(", "));
+                connection
+                        .queryRows(
+                                "SELECT sum(hashtextextended(sample::text, 0)) FROM (%s ORDER BY %s LIMIT %d) sample HAVING count(*) > 0"
+                                        .formatted(table.formatQuery(connection), keys, SAMPLE_ROW_COUNT),
+                                row -> row.getString(1))
+                        .forEach(checksum -> checksums.put(table.formatName(), checksum));
+            }
+        }
+        return checksums;
+    }
+
+    /** Names the opaque columns, and those that the source sorts otherwise than the mirror. */
+    List<String> describeColumns() throws SQLException {
+        List<String> warnings = new ArrayList<>();
+        Map<String, List<String>> columnsByCollation = new TreeMap<>();
+        for (PublishedTable table : tables) {
+            Map<String, String> collationNames = readCollationNames(table);
+            for (PublishedColumn column : table.columns()) {
+                String name = table.formatName() + "." + SourceConnection.quoteName(column.name());
+                String collationName = collationNames.get(column.name());
+                if (column.type().kind() == TypeKind.OPAQUE) {
+                    warnings.add(
+                            "column %s has the opaque type %s: queries can only select it, test it for NULL and cast it to text"
+                                    .formatted(name, column.type().formatName()));
+                } else if (collationName != null && column.type().findCollation() == null) {
+                    columnsByCollation
+                            .computeIfAbsent(collationName, _ -> new ArrayList<>())
+                            .add(name);
+                }
+            }
+        }
+        for (Map.Entry<String, List<String>> entry : columnsByCollation.entrySet()) {
+            if (!sortsByCodePoint(entry.getKey())) {
+                warnings.add(
+                        "the mirror sorts text by code point, unlike the source's collation %s, so ORDER BY, <, min and max can differ on %s"
+                                .formatted(entry.getKey(), String.join(", ", entry.getValue())));
+            }
+        }
+        return warnings;
+    }
+
+    private Map<String, String> readCollationNames(PublishedTable table) throws SQLException {
+        return connection
+                .queryRows(
+                        "SELECT attname, attcollation::regcollation FROM pg_attribute WHERE attrelid = ?::int4::oid AND attcollation <> 0",
+                        row -> new Collation(row.getString(1), row.getString(2)),
+                        table.oid())
+                .stream()
+                .collect(Collectors.toMap(Collation::columnName, Collation::name));
+    }
+
+    private boolean sortsByCodePoint(String collationName) throws SQLException {
+        return connection
+                .queryText("SELECT array_agg(value ORDER BY value COLLATE %s)::text FROM unnest('%s'::text[]) value"
+                        .formatted(collationName, ORDERED_TEXTS))
+                .equals(ORDERED_TEXTS);
+    }
+
+    /** Returns the first column of a composite key, if at least half of the tables have a column of that name. */
+    private @Nullable String findShardKeyName() {
+        Map<String, Long> tableCounts = tables.stream()
+                .flatMap(table -> table.columns().stream().map(PublishedColumn::name))
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        return tables.stream()
+                .filter(table -> table.keyNames().size() > 1)
+                .map(table -> table.keyNames().getFirst())
+                .filter(name -> 2 * tableCounts.getOrDefault(name, 0L) >= tables.size())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isLookupTable(PublishedTable table) throws SQLException {
+        return !connection.queryRows("""
+                SELECT FROM pg_class c WHERE oid = ?::int4::oid AND reltuples < 100000
+                  AND EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid AND conrelid <> c.oid)
+                  AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND confrelid NOT IN (0, c.oid))""", _ -> true, table.oid()).isEmpty();
+    }
+}

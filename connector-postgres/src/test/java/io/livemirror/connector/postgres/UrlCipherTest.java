@@ -1,0 +1,60 @@
+package io.livemirror.connector.postgres;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.catalog.PostgresOrigin;
+import io.livemirror.objectstore.MemoryObjectStore;
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UrlCipherTest {
+    private static final String URL = "postgresql://user:password-4711@host/orders";
+
+    private final MemoryObjectStore objects = new MemoryObjectStore();
+
+    @Test
+    void urlIsReadableOnlyWithTheSecretAndUntilItIsErased() {
+        UrlCipher cipher = createCipher("first");
+        String storedUrl = cipher.encryptUrl(URL);
+        assertThat(cipher.decryptUrl(storedUrl)).isEqualTo(URL);
+        assertThatThrownBy(() -> createCipher("second").decryptUrl(storedUrl)).hasMessageContaining("secret.key");
+        cipher.eraseUrl(storedUrl);
+        assertThatThrownBy(() -> cipher.decryptUrl(storedUrl)).hasMessageContaining("is missing");
+    }
+
+    @Test
+    void plainUrlLeavesEveryCatalogVersionAndMovesToANewSecret() throws IOException {
+        CatalogService catalogs = new CatalogService(objects);
+        catalogs.update(editor -> {
+            editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "", false));
+            editor.createSource("shard", false, new PostgresOrigin(URL, "mirror", Map.of(), Map.of(), null, 0));
+        });
+
+        createCipher("first").encryptStoredUrls(catalogs);
+        createCipher("second", "first").encryptStoredUrls(catalogs);
+
+        for (String key : objects.list("")) {
+            assertThat(new String(objects.get(key), ISO_8859_1)).doesNotContain("password-4711");
+        }
+        assertThat(createCipher("second")
+                        .decryptUrl(catalogs.getCatalog()
+                                .findSource("shard")
+                                .postgres()
+                                .connectionUrl()))
+                .isEqualTo(URL);
+    }
+
+    private UrlCipher createCipher(String... secrets) {
+        return new UrlCipher(
+                objects,
+                () -> Stream.of(secrets)
+                        .map(secret -> secret.getBytes(ISO_8859_1))
+                        .toList());
+    }
+}
