@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres;
 
-import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.PostgresOrigin;
@@ -13,6 +12,7 @@ import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.MirrorReader;
+import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SchemaAdvisor;
@@ -53,7 +53,8 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
             CatalogService catalogs,
             IngestService log,
             QueryGateway queries,
-            ObjectStore objectStore, UrlCipher cipher,
+            ObjectStore objectStore,
+            UrlCipher cipher,
             Path spoolDirectory) {
         this.nodeId = nodeId;
         this.catalogs = catalogs;
@@ -70,7 +71,8 @@ public final class PostgresConnector implements SourceConnector, AutoCloseable {
             CatalogService catalogs,
             IngestService log,
             QueryGateway queries,
-            ObjectStore objectStore, UrlCipher cipher,
+            ObjectStore objectStore,
+            UrlCipher cipher,
             Path spoolDirectory)
             throws IOException {
         IoUtil.delete(spoolDirectory.toFile(), true);

@@ -125,7 +125,8 @@ public final class SourceStatements {
                         SqlState.DUPLICATE_OBJECT, "source", name, create.ifNotExists(), notices);
                 return;
             }
-            publishedTables.forEach(table -> addPublishedTable(editor, table, staged, notices)); warnings.forEach(notices);
+            publishedTables.forEach(table -> addPublishedTable(editor, table, staged, notices));
+            warnings.forEach(notices);
             editor.createSource(name, staged, origin);
         });
     }

@@ -81,6 +81,61 @@ class SourceFailureTest extends MirrorTestBase {
     }
 
     @Test
+    void promotedStandbyWithTheSlotContinuesWithoutAReload() throws Exception {
+        try (TestPostgres primary = new TestPostgres();
+                TestPostgres standby = primary.createStandby()) {
+            shard = Shard.create(primary, shard.name());
+            shard.execute(
+                    CREATE_TABLE,
+                    "SELECT pg_create_physical_replication_slot('standby')",
+                    "ALTER SYSTEM SET synchronized_standby_slots = standby",
+                    "SELECT pg_reload_conf()");
+            Shard promoted = new Shard(standby.getPort(), shard.name());
+            waitUntil(() -> promoted.execute(
+                    "ALTER SYSTEM SET primary_slot_name = standby",
+                    "ALTER SYSTEM SET hot_standby_feedback = on",
+                    "ALTER SYSTEM SET sync_replication_slots = on",
+                    "SELECT pg_reload_conf()"));
+            cluster.execute(shard.formatCreateSource());
+            assertEqualAfterLoad(shard, "TABLE item");
+            waitUntil(() -> {
+                shard.execute("SELECT pg_log_standby_snapshot()");
+                assertThat(promoted.queryRows(LIST_SLOTS + " AND NOT temporary"))
+                        .hasSize(1);
+            });
+
+            primary.kill();
+            standby.promote();
+            promoted.execute("INSERT INTO item VALUES (2, 'b')");
+            cluster.execute("ALTER SOURCE %s CONNECTION '%s'".formatted(shard.name(), promoted.formatUrl()));
+            assertEqualNow(promoted, "TABLE item");
+            waitUntil(() -> assertThat(countChanges(shard)).isEqualTo(2));
+        }
+    }
+
+    @Test
+    void databaseMovesToAServerWhoseOidsMeanOtherTables() throws Exception {
+        try (TestPostgres first = new TestPostgres();
+                TestPostgres second = new TestPostgres()) {
+            shard = Shard.create(first, shard.name());
+            shard.execute(CREATE_TABLE, CREATE_TABLE.replace("item", "other"));
+            cluster.execute(shard.formatCreateSource() + "; CREATE USER reader; GRANT SELECT ON item TO reader");
+            assertEqualAfterLoad(shard, "TABLE item UNION ALL TABLE other");
+            Shard moved = Shard.create(second, shard.name());
+            moved.execute(
+                    CREATE_TABLE.replace("item", "other"),
+                    "CREATE TABLE item (note text, id int PRIMARY KEY); INSERT INTO item VALUES ('moved', 5)");
+
+            cluster.execute("ALTER SOURCE %s CONNECTION '%s' RELOAD".formatted(shard.name(), moved.formatUrl()));
+            assertEqualAfterLoad(moved, "SELECT item.id, item.note, other.* FROM item, other");
+            assertThat(
+                            cluster.queryRows(
+                                    "SELECT has_table_privilege('reader', 'item', 'SELECT'), has_table_privilege('reader', 'other', 'SELECT')"))
+                    .containsExactly("t|f");
+        }
+    }
+
+    @Test
     void copiedClusterTouchesOnlyItsOwnSlot() throws Exception {
         startMirroring(18);
         List<String> originalSlots = shard.queryRows(LIST_SLOTS);
@@ -104,6 +159,12 @@ class SourceFailureTest extends MirrorTestBase {
                     .hasMessageContaining("is paused");
             assertThat(shard.queryRows(LIST_SLOTS)).isEqualTo(originalSlots);
 
+            Commands.runLivemirror(
+                            "admin",
+                            "recover",
+                            "--server",
+                            "127.0.0.1:" + copy.getNode(1).httpPort())
+                    .requireSuccess();
             copy.execute("ALTER SOURCE %s RESUME".formatted(shard.name()));
             shard.execute("INSERT INTO item VALUES (2, 'b')");
             waitUntil(() -> assertThat(copy.queryRows("TABLE item")).containsExactlyInAnyOrder("1|a", "2|b"));
@@ -126,7 +187,8 @@ class SourceFailureTest extends MirrorTestBase {
         try (Connection connection = getServer(version).connect()) {
             Sql.execute(
                     connection,
-                    "CREATE DATABASE %s TEMPLATE template0 ENCODING '%s'".formatted(shard.name(), encoding));
+                    "CREATE DATABASE %s TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C' ENCODING '%s'"
+                            .formatted(shard.name(), encoding));
         }
         shard.execute(
                 "CREATE PUBLICATION mirror FOR ALL TABLES",
