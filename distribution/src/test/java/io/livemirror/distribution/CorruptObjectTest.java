@@ -8,34 +8,54 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Damaged objects of a running cluster. Each case has its own source and table. */
+/** A node whose objects are damaged while it runs, and which is then restarted. Each case has its own source and table. */
 class CorruptObjectTest {
     private static final int ROW_COUNT = 3_000;
     private static final long START_MICROS = 1_600_000_000_000_000L;
     private static TestCluster cluster;
-    private static int caseCount;
-
-    private final String name = "case_" + ++caseCount;
-    private long sequence;
+    private static Source corruptManifest;
+    private static Source corruptFooter;
+    private static Source missingFile;
+    private static Source overwrittenBlock;
 
     @BeforeAll
-    static void startCluster() throws IOException {
-        cluster = new TestCluster();
+    static void damageObjects() throws Exception {
+        cluster = new TestCluster(1, "1g");
+        corruptManifest = new Source("corrupt_manifest");
+        corruptFooter = new Source("corrupt_footer");
+        missingFile = new Source("missing_file");
+        overwrittenBlock = new Source("overwritten_block");
+        for (Source source : List.of(corruptManifest, corruptFooter, missingFile, overwrittenBlock)) {
+            source.waitForCheckpoint();
+        }
+
+        Files.write(corruptManifest.listObjects(".checkpoint").getFirst(), new byte[100]);
+        overwrittenBlock.waitForRows(IntStream.range(0, ROW_COUNT));
+        overwrittenBlock.invertBytes(overwrittenBlock.backup.length / 2, 64);
+        overwrittenBlock.sendChanges(
+                IntStream.range(0, ROW_COUNT).filter(id -> id % 3 != 0).mapToObj(overwrittenBlock::formatDelete));
+        overwrittenBlock.waitForCheckpoint();
+        corruptManifest.waitForCheckpoint();
+
+        cluster.getProcesses().kill();
+        corruptFooter.invertBytes(corruptFooter.backup.length - 30, 1);
+        Files.delete(missingFile.dataFile);
+        cluster.startStoppedNodes();
     }
 
     @AfterAll
@@ -43,108 +63,41 @@ class CorruptObjectTest {
         cluster.close();
     }
 
-    @BeforeEach
-    void writeCheckpoint() throws Exception {
-        cluster.execute(
-                "CREATE TABLE %s (id bigint PRIMARY KEY, amount bigint); CREATE SOURCE %s".formatted(name, name));
-        sendChanges(IntStream.range(0, ROW_COUNT).mapToObj(this::formatInsert));
-        waitUntil(() -> assertThat(listObjects(".checkpoint")).isNotEmpty());
-        // The log entry that names the checkpoint follows it within milliseconds, and this is saved after that.
-        cluster.ingest(name, formatHeartbeat(START_MICROS + 11)).requireSuccess();
-    }
-
-    @AfterEach
-    void dropSource() throws Exception {
-        cluster.execute("DROP SOURCE " + name);
-        waitUntil(() -> assertThat(listObjects("")).isEmpty());
-    }
-
     @Test
-    void runningReplicaReplacesACorruptManifest() throws Exception {
-        Path manifest = listObjects(".checkpoint").getFirst();
-        Files.write(manifest, new byte[100]);
-        waitUntil(() -> assertThat(listObjects(".checkpoint")).isNotEmpty().doesNotContain(manifest));
-        restartCluster();
-        waitForRows(IntStream.range(0, ROW_COUNT));
+    void runningNodeHasReplacedACorruptManifest() {
+        corruptManifest.waitForRows(IntStream.range(0, ROW_COUNT));
     }
 
     @Test
     void everyRowReturnsWithTheBackupOfACorruptFile() throws Exception {
-        Path file = listObjects(".flush").getFirst();
-        byte[] backup = damageFile(file, (int) Files.size(file) - 30, 1);
-        restartCluster();
-        sendChanges(IntStream.range(ROW_COUNT, 2 * ROW_COUNT).mapToObj(this::formatInsert));
-        assertThatThrownBy(this::querySums).hasMessageContaining(file.getFileName() + " is corrupt");
+        corruptFooter.sendChanges(IntStream.range(ROW_COUNT, 2 * ROW_COUNT).mapToObj(corruptFooter::formatInsert));
+        assertThatThrownBy(corruptFooter::querySums)
+                .hasMessageContaining(corruptFooter.dataFile.getFileName() + " is corrupt");
 
-        Files.write(file, backup);
-        waitForRows(IntStream.range(0, 2 * ROW_COUNT));
-        assertThat(discardUnreadableRows().requireFailure()).contains("can read all its tables");
+        Files.write(corruptFooter.dataFile, corruptFooter.backup);
+        corruptFooter.waitForRows(IntStream.range(0, 2 * ROW_COUNT));
+        assertThat(corruptFooter.discardUnreadableRows().requireFailure()).contains("can read all its tables");
     }
 
     @Test
     void operatorDiscardsTheRowsOfAMissingFileAndReloadsTheTable() throws Exception {
-        cluster.getProcesses().kill();
-        Files.delete(listObjects(".flush").getFirst());
-        cluster.startStoppedNodes();
-        waitUntil(() -> discardUnreadableRows().requireSuccess());
-        waitUntil(() -> assertThatThrownBy(this::querySums).hasMessageContaining("have been discarded"));
+        assertThatThrownBy(missingFile::querySums)
+                .hasMessageContaining(missingFile.dataFile.getFileName() + " is missing");
+        missingFile.discardUnreadableRows().requireSuccess();
+        waitUntil(() -> assertThatThrownBy(missingFile::querySums).hasMessageContaining("have been discarded"));
 
-        sendChanges(Stream.of("{'op':'truncate','table':'%s'}".formatted(name), formatInsert(7)));
-        waitForRows(IntStream.of(7));
+        missingFile.sendChanges(Stream.of("{'op':'truncate','table':'missing_file'}", missingFile.formatInsert(7)));
+        missingFile.waitForRows(IntStream.of(7));
     }
 
     @Test
-    void bytesThatAreDamagedAfterAQueryReadThemNeverReachAnAnswer() throws Exception {
-        waitForRows(IntStream.range(0, ROW_COUNT));
-        Path file = listObjects(".flush").getFirst();
-        List<Path> manifests = listObjects(".checkpoint");
-        damageFile(file, (int) Files.size(file) / 2, 64);
-        sendChanges(IntStream.range(0, ROW_COUNT)
-                .filter(id -> id % 3 != 0)
-                .mapToObj(id -> "{'op':'delete','table':'%s','key':{'id':%d}}".formatted(name, id)));
-        waitUntil(() -> assertThat(listObjects(".checkpoint")).anyMatch(manifest -> !manifests.contains(manifest)));
-        restartCluster();
+    void bytesThatAreDamagedAfterAQueryReadThemNeverReachAnAnswer() throws IOException {
         try {
-            assertThat(querySums())
+            assertThat(overwrittenBlock.querySums())
                     .isEqualTo(formatSums(IntStream.range(0, ROW_COUNT).filter(id -> id % 3 == 0)));
         } catch (SQLException e) {
             assertThat(e.getSQLState()).isEqualTo("XX001");
         }
-    }
-
-    private CommandResult discardUnreadableRows() throws Exception {
-        int leaderId = Integer.parseInt(
-                cluster.queryRows("SELECT leader_node_id FROM system.sources").getFirst());
-        return Commands.runLivemirror(
-                "admin",
-                "discard-unreadable-rows",
-                "--server",
-                "127.0.0.1:" + cluster.getNode(leaderId).httpPort(),
-                name);
-    }
-
-    private static void restartCluster() throws IOException {
-        cluster.getProcesses().kill();
-        cluster.startStoppedNodes();
-    }
-
-    /** Inverts bytes in place, and returns the former content. */
-    private static byte[] damageFile(Path file, int offset, int byteCount) throws IOException {
-        byte[] backup = Files.readAllBytes(file);
-        byte[] content = backup.clone();
-        IntStream.range(offset, offset + byteCount).forEach(index -> content[index] = (byte) ~content[index]);
-        Files.write(file, content, StandardOpenOption.WRITE);
-        return backup;
-    }
-
-    private void waitForRows(IntStream ids) {
-        String expected = formatSums(ids);
-        waitUntil(() -> assertThat(querySums()).isEqualTo(expected));
-    }
-
-    private String querySums() throws IOException, SQLException {
-        return cluster.queryRows("SELECT concat_ws('/', count(*), sum(id), sum(amount)) FROM " + name)
-                .getFirst();
     }
 
     private static String formatSums(IntStream ids) {
@@ -152,23 +105,88 @@ class CorruptObjectTest {
         return "%d/%d/%d".formatted(statistics.getCount(), statistics.getSum(), 1_000 * statistics.getSum());
     }
 
-    private String formatInsert(int id) {
-        return "{'op':'insert','table':'%s','row':{'id':%d,'amount':%d}}".formatted(name, id, 1_000 * id);
-    }
+    /** A source and a table of the same name, which starts with one data file. */
+    private static final class Source {
+        final String name;
+        final Path directory;
+        List<Path> manifests = List.of();
+        Path dataFile;
+        byte[] backup;
+        long sequence;
+        long micros = START_MICROS;
 
-    private void sendChanges(Stream<String> changes) throws IOException {
-        long micros = START_MICROS + 10 * ++sequence;
-        cluster.ingest(
-                        name,
-                        formatTransaction(sequence, micros, changes.toArray(String[]::new)) + formatHeartbeat(micros))
-                .requireSuccess();
-    }
+        Source(String name) throws Exception {
+            this.name = name;
+            cluster.execute(
+                    "CREATE TABLE %s (id bigint PRIMARY KEY, amount bigint); CREATE SOURCE %s".formatted(name, name));
+            String sourceId = cluster.queryRows(
+                            "SELECT source_id FROM system.sources WHERE name = '%s'".formatted(name))
+                    .getFirst();
+            directory = cluster.getDirectory().resolve("objects/sources/" + sourceId);
+            sendChanges(IntStream.range(0, ROW_COUNT).mapToObj(this::formatInsert));
+        }
 
-    private static List<Path> listObjects(String suffix) throws IOException {
-        try (Stream<Path> paths = Files.walk(cluster.getDirectory().resolve("objects/sources"))) {
-            return paths.filter(
-                            path -> Files.isRegularFile(path) && path.toString().endsWith(suffix))
-                    .toList();
+        void waitForCheckpoint() throws IOException {
+            waitUntil(() -> assertThat(listObjects(".checkpoint")).anyMatch(manifest -> !manifests.contains(manifest)));
+            manifests = listObjects(".checkpoint");
+            // The log entry that names the checkpoint follows it within milliseconds, and this is saved after that.
+            cluster.ingest(name, formatHeartbeat(++micros)).requireSuccess();
+            if (dataFile == null) {
+                dataFile = listObjects(".flush").getFirst();
+                backup = Files.readAllBytes(dataFile);
+            }
+        }
+
+        CommandResult discardUnreadableRows() throws IOException {
+            return Commands.runLivemirror(
+                    "admin",
+                    "discard-unreadable-rows",
+                    "--server",
+                    "127.0.0.1:" + cluster.getNode(1).httpPort(),
+                    name);
+        }
+
+        /** Damages the data file in place. */
+        void invertBytes(int offset, int byteCount) throws IOException {
+            byte[] content = backup.clone();
+            IntStream.range(offset, offset + byteCount).forEach(index -> content[index] = (byte) ~content[index]);
+            Files.write(dataFile, content, StandardOpenOption.WRITE);
+        }
+
+        void waitForRows(IntStream ids) {
+            String expected = formatSums(ids);
+            waitUntil(() -> assertThat(querySums()).isEqualTo(expected));
+        }
+
+        String querySums() throws IOException, SQLException {
+            try (Connection connection = cluster.connect(1)) {
+                Sql.execute(connection, "SET snapshot_sources = '%s'; SET aggregate_cache = off".formatted(name));
+                return Sql.queryRows(connection, "SELECT concat_ws('/', count(*), sum(id), sum(amount)) FROM " + name)
+                        .getFirst();
+            }
+        }
+
+        String formatInsert(int id) {
+            return "{'op':'insert','table':'%s','row':{'id':%d,'amount':%d}}".formatted(name, id, 1_000 * id);
+        }
+
+        String formatDelete(int id) {
+            return "{'op':'delete','table':'%s','key':{'id':%d}}".formatted(name, id);
+        }
+
+        void sendChanges(Stream<String> changes) throws IOException {
+            micros++;
+            cluster.ingest(
+                            name,
+                            formatTransaction(++sequence, micros, changes.toArray(String[]::new))
+                                    + formatHeartbeat(micros))
+                    .requireSuccess();
+        }
+
+        List<Path> listObjects(String suffix) throws IOException {
+            try (Stream<Path> paths = Files.list(directory)) {
+                return paths.filter(path -> path.toString().endsWith(suffix)).toList();
+            }
         }
     }
 }

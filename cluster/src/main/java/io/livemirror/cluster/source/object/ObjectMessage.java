@@ -21,7 +21,7 @@ record ObjectMessage(Type type, int sourceId, long requestId, List<ObjectName> n
         REFERENCED,
         /** The sender has released the requested objects, and references no other object of the source. */
         UNREFERENCED,
-        /** The sender references objects of a source that the placement does not tell it to serve. */
+        /** The sender references objects of the source. */
         REGISTER,
         /** The objects are corrupt or missing. */
         REPAIR

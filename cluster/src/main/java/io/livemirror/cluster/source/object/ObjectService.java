@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's part in deleting, repairing and scrubbing objects. For the log thread. */
 public final class ObjectService {
     private static final long TICK_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
-    private static final long NOTIFICATION_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(1);
+    private static final long NOTIFICATION_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(2);
 
     private final ObjectContext context;
     private final ObjectScrubber scrubber;
@@ -61,6 +61,10 @@ public final class ObjectService {
     }
 
     public void setCatalog(Catalog newCatalog) {
+        if (newCatalog.version() > catalog.version() + 1) {
+            // Any node may have served in the versions between.
+            collectors.values().forEach(collector -> newCatalog.nodes().keySet().forEach(collector::addReader));
+        }
         catalog = newCatalog;
         catalog.sources()
                 .values()
@@ -81,10 +85,7 @@ public final class ObjectService {
     /** Deletes each object of a source once nothing references it, if the catalog has dropped that source. */
     public void deleteDroppedSource(int sourceId) {
         if (sourceId < catalog.nextId() && !catalog.sources().containsKey(sourceId)) {
-            if (!collectors.containsKey(sourceId)) {
-                // The source was dropped before this process started, so its placement is unknown.
-                catalog.nodes().keySet().forEach(getCollector(sourceId)::addReader);
-            }
+
             getCollector(sourceId).markDropped();
         }
     }
@@ -127,17 +128,19 @@ public final class ObjectService {
     }
 
     private ObjectCollector getCollector(int sourceId) {
-        return collectors.computeIfAbsent(sourceId, _ -> new ObjectCollector(context, sourceId));
+        return collectors.computeIfAbsent(sourceId, _ -> {
+            ObjectCollector collector = new ObjectCollector(context, sourceId);
+            // The placements before this process started are unknown.
+            catalog.nodes().keySet().forEach(collector::addReader);
+            return collector;
+        });
     }
 
-    /** A replica that has been moved away can still have pins, of which a node that started later would not know. */
+    /** The uploader's catalog can be too old to name this node. */
     private void registerAsReader() {
         for (int sourceId : context.getReferences().listReferencedSourceIds()) {
             SourceDefinition source = catalog.sources().get(sourceId);
-            if (source != null
-                    && !source.placement()
-                            .servingNodeIds()
-                            .contains(context.transport().getLocalNodeId())) {
+            if (source != null) {
                 new ObjectMessage(ObjectMessage.Type.REGISTER, sourceId, 0, List.of())
                         .sendTo(context.transport(), source.placement().logNodeIds());
             }

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,7 +111,11 @@ class ObjectRecoveryTest {
                 .isTrue();
         cluster.waitUntil("the cluster recovers", cluster::isRecovered);
         assertThat(sender.isSaving()).isTrue();
-        assertThat(List.of(first, second)).allMatch(node -> findCorruption(node).contains("have been discarded"));
+        cluster.waitUntil(
+                "both replicas are ready without the table",
+                () -> Stream.of(first, second)
+                        .allMatch(node -> node.isReady()
+                                && String.valueOf(findCorruption(node)).contains("have been discarded")));
     }
 
     @Test
