@@ -86,6 +86,23 @@ class ClusterRecoveryTest {
 
     @Test
     @Order(3)
+    void recoveryTakesTheLongestLogAndDoesNotIgnoreAStoppedNode() throws Exception {
+        cluster.getProcesses().killNode(3);
+        sendTransactions("parcel", 10);
+        cluster.getProcesses().kill();
+        eraseDisks(1);
+        cluster.getProcesses().startNode(3);
+        assertThat(recoverSources(cluster, 3).requireFailure()).contains("--lost-nodes 1,2");
+
+        cluster.getProcesses().startNode(2);
+        assertThat(recoverSources(cluster, 3).requireSuccess())
+                .contains("from the log of node 2", "No saved transaction is lost");
+        cluster.startStoppedNodes();
+        assertAllRows(cluster);
+    }
+
+    @Test
+    @Order(4)
     void erasedDisksRefuseQueriesAndKeepTheCheckpoint() throws Exception {
         cluster.getProcesses().kill();
         List<Path> expectedObjects = listObjects("sources");
@@ -100,13 +117,15 @@ class ClusterRecoveryTest {
                 .contains("livemirror admin recover");
         assertThat(listObjects("sources")).isEqualTo(expectedObjects);
 
-        assertThat(recoverSources(cluster, 2).requireSuccess())
-                .contains("from checkpoint", "send again from sequence 11");
+        assertThat(recoverSources(cluster, 2).requireSuccess()).contains("from checkpoint", "send again from sequence");
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT count(*) FROM parcel WHERE id <= 10"))
+                .containsExactly("10"));
+        cluster.ingest("shard", formatTransactions("parcel", 11, sequence)).requireSuccess();
         assertAllRows(cluster);
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void removedCatalogVersionIsRestoredAndItsIdsAreNotReused() throws Exception {
         cluster.execute("CREATE TABLE secret (id bigint PRIMARY KEY)");
         sendTransactions("secret", 1);
@@ -120,7 +139,7 @@ class ClusterRecoveryTest {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void runningNodesRepairTheCatalogForANodeWithAnEmptyDisk() throws Exception {
         cluster.getProcesses().killNode(3);
         eraseDisks(3);
@@ -131,7 +150,7 @@ class ClusterRecoveryTest {
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void oldCopyOfTheWholeObjectStoreIsCompletedByTheSender(@TempDir Path directory) throws Exception {
         cluster.getProcesses().kill();
         copyDirectory(getObjectDirectory(), directory.resolve("objects"));
@@ -150,23 +169,6 @@ class ClusterRecoveryTest {
         cluster.ingest("shard", formatTransactions("parcel", 11, sequence)).requireSuccess();
         assertAllRows(cluster);
         assertThat(cluster.queryRows("SELECT id FROM later")).isEmpty();
-    }
-
-    @Test
-    @Order(7)
-    void recoveryTakesTheLongestLogAndDoesNotIgnoreAStoppedNode() throws Exception {
-        cluster.getProcesses().killNode(3);
-        sendTransactions("parcel", 10);
-        cluster.getProcesses().kill();
-        eraseDisks(1);
-        cluster.getProcesses().startNode(3);
-        assertThat(recoverSources(cluster, 3).requireFailure()).contains("--lost-nodes 1,2");
-
-        cluster.getProcesses().startNode(2);
-        assertThat(recoverSources(cluster, 3).requireSuccess())
-                .contains("from the log of node 2", "No saved transaction is lost");
-        cluster.startStoppedNodes();
-        assertAllRows(cluster);
     }
 
     @Test

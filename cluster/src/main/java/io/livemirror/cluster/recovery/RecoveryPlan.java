@@ -127,7 +127,8 @@ record RecoveryPlan(
     private boolean mayLoseTransactions() {
         MemberReport longest = findLongestLog(reports);
         long unknownCount = listMemberIds().stream()
-                .filter(nodeId -> findLog(nodeId) == null)
+                .map(this::findLog)
+                .filter(report -> report == null || report.suspect())
                 .count();
         return checkpoint != null
                 || longest == null

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence the last transaction in the log, which may not have been saved
  * @param checkpointName the last checkpoint that the log names
+ * @param suspect whether its disk was replaced, and it is not known to have caught up since
  */
 public record MemberReport(
         int sourceId,
@@ -22,6 +23,7 @@ public record MemberReport(
         long watermarkMicros,
         @Nullable String checkpointName,
         List<Integer> voterIds,
+        boolean suspect,
         boolean leading,
         boolean hasQuorum,
         boolean serving) {

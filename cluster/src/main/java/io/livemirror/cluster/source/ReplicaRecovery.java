@@ -67,6 +67,8 @@ final class ReplicaRecovery {
                 progress.watermarkMicros(),
                 findLastCheckpointName(),
                 log.getVoterIds(),
+                !group.isConfirmed()
+                        && node.getCatalog().identity().hasReplacedDisk(node.getNodeId(), group.getGroupId()),
                 group.isLeader(),
                 group.hasQuorum(),
                 isServing);
