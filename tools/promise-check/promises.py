@@ -200,10 +200,6 @@ def get_allowed_sqlstates(history, event):
         allowed.add("55000")
     if "reload_table" in phase_names and 'load of table "tag"' in event["message"]:
         allowed.add("55000")
-    if event.get("transaction") and any(
-        phase["name"] == "add_node" and phase["start_time"] < event["time"] for phase in history.events["phase"]
-    ):
-        allowed.add("40001")  # The replicas that held the pin have moved.
     if "was dropped" in event["message"] and any(
         get_start_time(event) < drop["time"] and drop["start_time"] < event["time"]
         for drop in history.events["source_dropped"]

@@ -78,7 +78,8 @@ final class TestServer implements AutoCloseable {
                 transport,
                 addService(CatalogPropagator.start(catalogService, transport)),
                 host.getWatermarks(),
-                host));
+                host,
+                host.getPins()));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         sqlService = addService(new SqlService(new SqlEnvironment(
                 catalogService,

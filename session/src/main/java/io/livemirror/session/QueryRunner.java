@@ -239,6 +239,7 @@ final class QueryRunner {
                 transaction.acquireSnapshot(catalog, !listTables(plan).isEmpty()),
                 state.settings.getValue(Settings.AGGREGATE_CACHE),
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
+                state.activity.getProcessId(),
                 isAnalyzed);
         return state.service.environment.gateway().startQuery(request);
     }

@@ -99,6 +99,9 @@ public interface SourceStore extends AutoCloseable {
     /** Thread-safe. */
     long getHorizon();
 
+    /** Returns the watermark of the newest committed checkpoint that this store has read. Thread-safe. */
+    long getCheckpointWatermark();
+
     /**
      * Pins the snapshot at {@code timestamp}. Returns null if that is above the watermark or below the horizon, or if
      * the store is closed. Thread-safe, and does not involve the replay thread.

@@ -15,6 +15,10 @@ public interface StorageEngine extends AutoCloseable {
      */
     SourceStore openStore(int sourceId, @Nullable String checkpointName, StoreListener listener) throws IOException;
 
+    /** Pins {@code timestamp} in a stored checkpoint that holds it, or returns null if none does. Blocks. */
+    @Nullable
+    SnapshotPin pinCheckpoint(int sourceId, long timestamp) throws IOException;
+
     /** Returns the newest checkpoint in the object store that records its log position, or null. Blocks. */
     @Nullable
     StoredCheckpoint findNewestCheckpoint(int sourceId) throws IOException;

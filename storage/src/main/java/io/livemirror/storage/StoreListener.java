@@ -4,6 +4,21 @@ import java.io.IOException;
 
 /** Receives a {@link SourceStore}'s events. Each is delivered inside {@code doWork} unless stated otherwise. */
 public interface StoreListener {
+    /** The listener of a store that is only read. */
+    StoreListener NONE = new StoreListener() {
+        @Override
+        public void onWorkAvailable() {}
+
+        @Override
+        public void onFilesUploaded(long uploadTerm, byte[] announcement) {}
+
+        @Override
+        public void onCheckpointWritten(long uploadTerm, String checkpointName) {}
+
+        @Override
+        public void onCheckpointFailed(long uploadTerm, IOException cause) {}
+    };
+
     /** Asks for a call of {@link SourceStore#doWork}. Called on any thread; must not block. */
     void onWorkAvailable();
 

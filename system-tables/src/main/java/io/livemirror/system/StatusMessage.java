@@ -1,7 +1,7 @@
 package io.livemirror.system;
 
 import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
-import io.livemirror.cluster.query.PinStatus;
+import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.storage.MemoryUsage;
 import io.livemirror.storage.TableStatistics;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.query.PinStatus;
+import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata;
 import io.livemirror.sql.pgcatalog.PgCatalog;
@@ -123,7 +123,8 @@ public final class SystemTables {
                         .setValue("age_ms", pin.ageMicros() / 1e3)
                         .setValue("retained_bytes", pin.retainedBytes())
                         .setValue("gateway_node_id", pin.gatewayNodeId())
-                        .setValue("snapshot_id", pin.snapshotId()));
+                        .setValue("snapshot_id", pin.snapshotId())
+                        .setValue("process_id", pin.processId() == 0 ? null : pin.processId()));
             }
         });
         return rows;

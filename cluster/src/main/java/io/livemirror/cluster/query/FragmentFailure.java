@@ -18,6 +18,8 @@ final class FragmentFailure extends RuntimeException {
         QUERY_ERROR,
         /** Another replica is preferred, but this one may recover. */
         UNAVAILABLE,
+        /** This replica is opening a checkpoint for the snapshot, and is asked again until it has. */
+        RESTORING,
         /** This replica cannot serve the source at this snapshot. */
         REPLICA_ERROR
     }
@@ -47,7 +49,8 @@ final class FragmentFailure extends RuntimeException {
         }
         LivemirrorException error = QueryTask.convertFailure(cause);
         Kind kind = switch (error.getSqlState()) {
-            case IO_ERROR, UNDEFINED_FILE, DATA_CORRUPTED, DISK_FULL, ADMIN_SHUTDOWN -> Kind.REPLICA_ERROR;
+            case IO_ERROR, UNDEFINED_FILE, DATA_CORRUPTED, DISK_FULL -> Kind.REPLICA_ERROR;
+            case ADMIN_SHUTDOWN -> Kind.UNAVAILABLE;
             default -> Kind.QUERY_ERROR;
         };
         return new FragmentFailure(kind, ALL_SOURCES, error);

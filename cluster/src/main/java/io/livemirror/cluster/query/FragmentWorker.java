@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the fragments that other nodes' gateways send to this one. Its handlers run on network threads. */
 final class FragmentWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentWorker.class);
-    private static final int LEASE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
+    private static final int IDLE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
 
     private final QueryNode node;
 
@@ -85,8 +85,15 @@ final class FragmentWorker {
 
     void onTick() {
         for (WorkerFragment fragment : fragments.values()) {
-            if (fragment.idleTickCount.incrementAndGet() > LEASE_TICKS) {
-                fragment.cancel("its gateway did not renew it");
+            if (fragment.idleTickCount.incrementAndGet() <= IDLE_TICKS) {
+                continue;
+            }
+            if (node.pins().getLeases().isLeased(fragment.assignment.snapshotId())) {
+                // The gateway is paused, or its cancellation was lost. In that case this makes it send another.
+                fragment.idleTickCount.set(0);
+                fragment.answerPoll();
+            } else {
+                fragment.cancel("its snapshot has no lease");
             }
         }
     }
@@ -137,7 +144,7 @@ final class FragmentWorker {
             incompleteRequest = null;
             try {
                 // Pinning here, not on a query thread, keeps a wait for a core from outlasting the horizon's grace.
-                PinRegistry.PinnedSources pins = node.pins().pinSources(key.gatewayNodeId, assignment);
+                PinRegistry.PinnedSources pins = node.pins().pinSources(assignment, task);
                 task.start(() -> runFragment(headerReader, request, pins));
             } catch (RuntimeException e) {
                 requestMemory.close();

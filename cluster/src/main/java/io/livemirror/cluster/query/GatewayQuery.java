@@ -15,15 +15,16 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.SplittingSink;
-import io.livemirror.execution.plan.PlanNode.Apply;
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Gather;
-import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,9 @@ final class GatewayQuery {
     /** A horizon can pass a new snapshot before it is pinned, mainly while sources replay a backlog. */
     private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
 
+    /** A query that ends within this time of its first row, as a key lookup does, needs no lease. */
+    private static final long UNLEASED_OUTPUT_MILLIS = 20;
+
     private final Services services;
     private final QueryRequest request;
     private final QueryTask task;
@@ -42,7 +46,9 @@ final class GatewayQuery {
     private final AdmissionQueue admission;
     private AdmissionQueue.@Nullable Permit permit;
     private int gatherCount;
-    private boolean hasLoop;
+    private final CountDownLatch suspendedOrEnded = new CountDownLatch(1);
+    /** The snapshot of a query that returns rows while it still reads its sources. */
+    private volatile @Nullable QuerySnapshot streamedSnapshot;
 
     /** The gateway's components. */
     record Services(
@@ -60,8 +66,8 @@ final class GatewayQuery {
         result = new ResultBuffer(task, services.node.memory().createReservation());
     }
 
-    ResultBuffer getResult() {
-        return result;
+    QueryResult getResult() {
+        return new LeasedResult(result, this::confirmStreamedSnapshot);
     }
 
     void start(Runnable completionListener) {
@@ -80,6 +86,7 @@ final class GatewayQuery {
                     services.costs.recordCost(request.plan(), task.getCostNanos());
                 }
                 completionListener.run();
+                suspendedOrEnded.countDown();
             }
         });
     }
@@ -89,7 +96,6 @@ final class GatewayQuery {
         ThreadBudget.holdBytes(PlanNodes.estimateRetainedBytes(request.plan()));
         PlanNodes.visitNodes(request.plan(), node -> {
             gatherCount += node instanceof Gather ? 1 : 0;
-            hasLoop |= node instanceof Apply || node instanceof RecursiveUnion;
         });
         if (gatherCount == 0
                 && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
@@ -113,13 +119,21 @@ final class GatewayQuery {
         List<SourceDefinition> sources = SnapshotRules.selectSources(request.catalog(), request.snapshotOptions());
         for (int attempt = 1; ; attempt++) {
             long timestampMicros = chooseTimestamp(sources);
-            QuerySnapshot snapshot = services.snapshots.createSnapshot(timestampMicros, sources);
+            boolean isStreamed = readsAfterFirstRow(request.plan());
+            QuerySnapshot snapshot = services.snapshots.createSnapshot(
+                    timestampMicros, sources, transaction != null || isStreamed, request.processId());
             try {
                 if (transaction != null) {
                     transaction.adoptSnapshot(snapshot, request.snapshotOptions());
                 }
-                if (!readsSourcesOnce() || attempt > 1) {
-                    snapshot.renewLeases();
+                // Another session's lease keeps as_of_timestamp.
+                boolean isOwn = !request.snapshotOptions().hasAsOfTimestamp();
+                streamedSnapshot = isOwn && isStreamed && transaction == null ? snapshot : null;
+                if (isOwn && (transaction != null || attempt > 1)) {
+                    task.callBlocking(() -> {
+                        snapshot.confirmLease(task::throwIfCancelled);
+                        return true;
+                    });
                 }
                 return executePlan(snapshot);
             } catch (LivemirrorException e) {
@@ -135,8 +149,28 @@ final class GatewayQuery {
         }
     }
 
-    private boolean readsSourcesOnce() {
-        return request.transactionSnapshot() == null && gatherCount <= 1 && !hasLoop;
+    /** Any other query starts again at a new snapshot if it loses its own. */
+    private static boolean readsAfterFirstRow(PlanNode plan) {
+        return switch (plan) {
+            case Gather _ -> true;
+            case PlanNode.Aggregate _, PlanNode.Sort _, PlanNode.TopN _ -> false;
+            case PlanNode.Project _, PlanNode.Filter _, PlanNode.Limit _ ->
+                readsAfterFirstRow(PlanNodes.getInputs(plan).getFirst());
+            default -> true;
+        };
+    }
+
+    private void confirmStreamedSnapshot() {
+        QuerySnapshot snapshot = streamedSnapshot;
+        try {
+            if (snapshot != null) {
+                var _ = suspendedOrEnded.await(UNLEASED_OUTPUT_MILLIS, TimeUnit.MILLISECONDS);
+                snapshot.confirmLease(result::waitForSnapshot);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new LivemirrorException(SqlState.QUERY_CANCELED, "the session's thread was interrupted", e);
+        }
     }
 
     /** The wait for a snapshot can be long, so it comes before admission and holds no permit. */
@@ -184,13 +218,7 @@ final class GatewayQuery {
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
             ReplicaChooser replicas = new ReplicaChooser(node, snapshot.getTimestampMicros(), task);
             query = new GatherExecution.Query(
-                    node,
-                    services.remoteFragments,
-                    snapshot,
-                    replicas,
-                    runtime,
-                    request.estimatedRowCounts(),
-                    readsSourcesOnce());
+                    node, services.remoteFragments, snapshot, replicas, runtime, request.estimatedRowCounts());
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());
         PlanExecutor.executePlan(
@@ -215,6 +243,7 @@ final class GatewayQuery {
         if (!result.hasSpace()) {
             // From here the client sets the pace, and an idle cursor must not keep other queries out.
             releasePermit();
+            suspendedOrEnded.countDown();
         }
         task.waitForConsumer(retainedBytes, result::hasSpace);
         ThreadBudget.reserveForVector(byteCount, 2);

@@ -67,8 +67,9 @@ final class GatewaySnapshots {
     }
 
     /** Returns a snapshot with one reference. */
-    QuerySnapshot createSnapshot(long timestampMicros, List<SourceDefinition> sources) {
-        QuerySnapshot snapshot = new QuerySnapshot(timestampMicros, sources, node);
+    QuerySnapshot createSnapshot(
+            long timestampMicros, List<SourceDefinition> sources, boolean isDurable, int processId) {
+        QuerySnapshot snapshot = new QuerySnapshot(timestampMicros, sources, isDurable, processId, node);
         snapshots.add(snapshot);
         return snapshot;
     }

@@ -64,25 +64,20 @@ final class GatherExecution {
     private final Map<RemoteFragment, Attempt> attempts = new HashMap<>();
     private final FragmentGroup group;
     private final boolean isSmall;
-    private final boolean isFinalRead;
+
     private final Deque<LocalPart> localParts = new ArrayDeque<>();
     // The request cannot spill, so it counts against the node's memory and not against the query's limit.
     private final MemoryReservation requestMemory;
     private @Nullable FragmentRequest encodedRequest;
 
-    /**
-     * What a {@link GatherExecution} takes from its query.
-     *
-     * @param readsSourcesOnce whether no other fragment runs at the snapshot
-     */
+    /** What a {@link GatherExecution} takes from its query. */
     record Query(
             QueryNode node,
             RemoteFragments remoteFragments,
             QuerySnapshot snapshot,
             ReplicaChooser replicas,
             QueryRuntime runtime,
-            IntToLongFunction estimatedRowCounts,
-            boolean readsSourcesOnce) {}
+            IntToLongFunction estimatedRowCounts) {}
 
     private record LocalPart(
             List<SourceDefinition> sources, FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
@@ -120,7 +115,7 @@ final class GatherExecution {
         sinks = new SinkPool(sinkFactory);
         requestMemory = node.memory().createReservation();
         isSmall = fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
-        isFinalRead = query.readsSourcesOnce;
+
         group = new FragmentGroup(runtime.task(), isSmall);
     }
 
@@ -216,7 +211,7 @@ final class GatherExecution {
     private boolean startLocalPart(List<SourceDefinition> sources) {
         FragmentAssignment assignment = createAssignment(sources);
         try {
-            localParts.add(new LocalPart(sources, assignment, node.pins().pinSources(node.getId(), assignment)));
+            localParts.add(new LocalPart(sources, assignment, node.pins().pinSources(assignment, runtime.task())));
             return true;
         } catch (FragmentFailure failure) {
             replicas.recordFailure(node.getId(), sources, failure);
@@ -229,9 +224,7 @@ final class GatherExecution {
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
         RemoteFragment remote =
                 remoteFragments.startFragment(nodeId, createAssignment(sources), getRequest(), group, timeoutTicks);
-        if (isFinalRead) {
-            snapshot.recordFinalRead(remote, sources);
-        }
+
         attempts.put(
                 remote,
                 new Attempt(

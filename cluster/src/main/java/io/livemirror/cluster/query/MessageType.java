@@ -25,12 +25,10 @@ enum MessageType {
     FAILURE,
     /** To a worker: how many bytes of results it may have sent in all. */
     CREDIT,
-    /** To a worker: a credit that also renews the fragment's lease and must be answered. */
+    /** To a worker: a credit that must be answered. */
     POLL,
     CANCEL,
-    /** To a serving replica: creates or renews the lease of a timestamp for a list of source ids. */
-    PIN,
-    UNPIN,
+
     /**
      * Like {@link #START}, with the request's {@linkplain FragmentRequest#cacheKey key} in place of its first chunk. A
      * worker that no longer has the request asks for that chunk.

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.execution.memory.MemoryPool;
 import java.util.List;
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedRowCounts returns the rows of a table in all sources by its id; it affects only the choice of replicas
  * @param transactionSnapshot the snapshot to reuse, or null for a new one
  * @param memoryLimitBytes the query's limit on each node, or 0 for the node's default
+ * @param processId of the session, for {@code system.pins}, or 0 if there is none
  * @param isAnalyzed whether to collect {@link QueryResult#getStatistics}
  */
 public record QueryRequest(
@@ -31,4 +32,5 @@ public record QueryRequest(
         @Nullable TransactionSnapshot transactionSnapshot,
         boolean isAggregateCacheEnabled,
         long memoryLimitBytes,
+        int processId,
         boolean isAnalyzed) {}

@@ -3,6 +3,8 @@ package io.livemirror.cluster.query;
 import io.livemirror.cluster.catalog.GatewayCatalogs;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
@@ -43,7 +45,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             Transport transport,
             GatewayCatalogs catalogs,
             ClusterWatermarks watermarks,
-            ServingStores stores) {
+            ServingStores stores,
+            ClusterPins leases) {
         MemoryPool memory = new MemoryPool(options.memoryBytes(), options.nativeMemoryBytes());
         node = new QueryNode(
                 options,
@@ -52,7 +55,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 watermarks,
                 new QueryScheduler(options.threadCount(), memory),
                 memory,
-                new PinRegistry(transport.getLocalNodeId(), stores),
+                new PinRegistry(transport.getLocalNodeId(), leases),
                 new FragmentCodec(),
                 new RejoiningNodes(Clock.SYSTEM),
                 new NodeCover(transport.getLocalNodeId()),
@@ -74,8 +77,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             Transport transport,
             GatewayCatalogs catalogs,
             ClusterWatermarks watermarks,
-            ServingStores stores) {
-        QueryService service = new QueryService(options, transport, catalogs, watermarks, stores);
+            ServingStores stores,
+            ClusterPins leases) {
+        QueryService service = new QueryService(options, transport, catalogs, watermarks, stores, leases);
         transport.register(Channel.QUERY, service.new Receiver());
         var _ = service.timer.scheduleWithFixedDelay(service::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         return service;
@@ -97,7 +101,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     @Override
     public List<PinStatus> listPins() {
-        return node.pins().listPins();
+        return node.pins().getLeases().listPins();
     }
 
     @Override
@@ -126,7 +130,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         queries.forEach(query -> query.getResult()
                 .cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down")));
         worker.cancelAllFragments();
-        node.pins().releaseAllLeases();
+
         node.scheduler().close();
     }
 
@@ -137,7 +141,6 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             worker.onTick();
             freshAdmission.onTick();
             defaultAdmission.onTick();
-            node.pins().onTick();
             node.scheduler().adjustSlotCounts(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
         } catch (RuntimeException | OutOfMemoryError e) {
             // Escaping would end the schedule, and with it every lease and timeout.
@@ -155,13 +158,6 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 case CHUNK, CREDIT, POLL, CANCEL -> worker.onMessage(type, senderNodeId, id, message);
                 case RESULT, FAILURE, CHUNK_REQUEST ->
                     services.remoteFragments().onMessage(type, senderNodeId, id, message);
-                case PIN -> {
-                    long timestampMicros = message.getLong();
-                    long[] sourceIds = new long[message.remaining() / Long.BYTES];
-                    message.asLongBuffer().get(sourceIds);
-                    node.pins().renewLease(senderNodeId, id, timestampMicros, sourceIds);
-                }
-                case UNPIN -> node.pins().releaseLease(senderNodeId, id);
             }
         }
 

@@ -1,39 +1,43 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.cluster.source.pin.LeaseConfirmation;
+import io.livemirror.cluster.source.pin.SnapshotLease;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A timestamp and the sources that are read at it. While anything references it, it can hold a lease on every serving
- * replica. A short query takes none, because replicas keep a grace period of history. Thread-safe.
+ * A timestamp and the sources that are read at it. While anything references it, it can have a lease. A short query takes
+ * none, because replicas keep a grace period of history. Thread-safe.
  */
 final class QuerySnapshot {
-    private static final int RENEWAL_TICKS = QueryService.TICKS_PER_SECOND;
+    private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-    private final long timestampMicros;
+    private final SnapshotLease lease;
     private final List<SourceDefinition> sources;
-    private final QueryNode node;
-    private final Set<Integer> leasedNodeIds = new HashSet<>();
-    private final List<RemoteRead> finalReads = new ArrayList<>();
+    private final ClusterPins leases;
+    private final ClusterWatermarks watermarks;
     private int referenceCount = 1;
     private int tickCount;
+    private boolean isLeased;
 
-    private record RemoteRead(RemoteFragment fragment, List<SourceDefinition> sources) {}
-
-    QuerySnapshot(long timestampMicros, List<SourceDefinition> sources, QueryNode node) {
-        this.timestampMicros = timestampMicros;
+    QuerySnapshot(
+            long timestampMicros, List<SourceDefinition> sources, boolean isDurable, int processId, QueryNode node) {
+        lease = SnapshotLease.create(
+                ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), timestampMicros, sources, isDurable, processId);
         this.sources = sources;
-        this.node = node;
+        leases = node.pins().getLeases();
+        watermarks = node.watermarks();
     }
 
     static String formatTimestamp(long micros) {
@@ -41,20 +45,15 @@ final class QuerySnapshot {
     }
 
     long getId() {
-        return id;
+        return lease.id();
     }
 
     long getTimestampMicros() {
-        return timestampMicros;
+        return lease.timestampMicros();
     }
 
     List<SourceDefinition> getSources() {
         return sources;
-    }
-
-    /** Declares that nothing reads {@code readSources} after {@code fragment}, so they need no lease once it is complete. */
-    synchronized void recordFinalRead(RemoteFragment fragment, List<SourceDefinition> readSources) {
-        finalReads.add(new RemoteRead(fragment, readSources));
     }
 
     synchronized void retain() {
@@ -63,65 +62,56 @@ final class QuerySnapshot {
 
     /** Returns whether that was the last reference. */
     synchronized boolean release() {
-        if (--referenceCount > 0) {
-            return false;
+        if (--referenceCount == 0 && isLeased) {
+            leases.removeLease(lease);
         }
-        for (int nodeId : leasedNodeIds) {
-            if (nodeId == node.getId()) {
-                node.pins().releaseLease(nodeId, id);
-            } else {
-                MessageType.UNPIN.sendValues(node.transport(), nodeId, id);
-            }
-        }
-        return true;
+        return referenceCount == 0;
     }
 
-    /** Takes the leases one whole tick after the snapshot was chosen, and renews them. */
+    /** Takes the lease one whole tick after the snapshot was chosen. */
     synchronized void onTick() {
-        if (++tickCount % RENEWAL_TICKS == 2) {
-            renewLeases();
+        if (++tickCount == 2) {
+            takeLease();
         }
     }
 
-    synchronized void renewLeases() {
-        if (referenceCount == 0) {
-            return;
-        }
-        Map<Integer, LongStream.Builder> sourceIdsByNode = new HashMap<>();
-        for (SourceDefinition source : listUnreadSources()) {
-            for (int nodeId : source.placement().servingNodeIds()) {
-                sourceIdsByNode
-                        .computeIfAbsent(nodeId, _ -> LongStream.builder())
-                        .add(source.id());
+    /**
+     * Blocks until the replicas have acknowledged the lease, or the snapshot has been released.
+     *
+     * @throws StatementRestartException if it is too late for that
+     */
+    void confirmLease(Runnable cancellationCheck) {
+        for (long retryNanos = FIRST_RETRY_NANOS; ; retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS)) {
+            cancellationCheck.run();
+            WatermarkView view = watermarks.getView();
+            LeaseConfirmation confirmation = requestConfirmation(view);
+            try {
+                LeaseConfirmation.State state = confirmation == null
+                        ? LeaseConfirmation.State.CONFIRMED
+                        : confirmation.waitForAnswers(view, retryNanos);
+                if (state == LeaseConfirmation.State.CONFIRMED) {
+                    return;
+                }
+                if (state == LeaseConfirmation.State.REFUSED) {
+                    throw new StatementRestartException("the snapshot at %s is no longer available"
+                            .formatted(formatTimestamp(getTimestampMicros())));
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new LivemirrorException(SqlState.QUERY_CANCELED, "the wait for a pin was interrupted", e);
             }
         }
-        sourceIdsByNode.forEach((nodeId, sourceIds) -> {
-            leasedNodeIds.add(nodeId);
-            if (nodeId == node.getId()) {
-                node.pins()
-                        .renewLease(
-                                nodeId, id, timestampMicros, sourceIds.build().toArray());
-            } else {
-                MessageType.PIN.sendValues(
-                        node.transport(),
-                        nodeId,
-                        id,
-                        LongStream.concat(LongStream.of(timestampMicros), sourceIds.build())
-                                .toArray());
-            }
-        });
     }
 
-    /** A query that waits for one slow node would otherwise send leases to all, and slow them down too. */
-    private List<SourceDefinition> listUnreadSources() {
-        Set<Integer> readSourceIds = new HashSet<>();
-        for (RemoteRead read : finalReads) {
-            if (read.fragment.isComplete()) {
-                read.sources.forEach(source -> readSourceIds.add(source.id()));
-            }
+    private synchronized @Nullable LeaseConfirmation requestConfirmation(WatermarkView view) {
+        takeLease();
+        return referenceCount == 0 ? null : leases.requestConfirmation(lease, view);
+    }
+
+    private void takeLease() {
+        if (!isLeased && referenceCount > 0) {
+            isLeased = true;
+            leases.addLease(lease);
         }
-        return sources.stream()
-                .filter(source -> !readSourceIds.contains(source.id()))
-                .toList();
     }
 }

@@ -62,11 +62,6 @@ final class RemoteFragment {
         return id;
     }
 
-    /** Returns whether all results have arrived. */
-    synchronized boolean isComplete() {
-        return isComplete;
-    }
-
     synchronized boolean hasProgress() {
         return !results.isEmpty() || isComplete || failure != null;
     }

@@ -61,6 +61,10 @@ final class RemoteFragments {
         getLastMessageTick(senderNodeId).set(tickCount.get());
         RemoteFragment fragment = fragments.get(fragmentId);
         if (fragment == null) {
+            if (type == MessageType.RESULT
+                    && message.get(message.position() + Integer.BYTES) == MessageType.RUNNING_STATE) {
+                MessageType.CANCEL.sendValues(node.transport(), senderNodeId, fragmentId);
+            }
             return;
         }
         switch (type) {

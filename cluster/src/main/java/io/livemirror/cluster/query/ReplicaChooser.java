@@ -89,7 +89,7 @@ final class ReplicaChooser {
                 int nodeId = source.placement().servingNodeIds().getFirst();
                 if (nodeId != assignedNodeId
                         && getWarmUpNanos(source, nodeId) > 0
-                        && listReplicas(source, watermarks.getView()).stream()
+                        && watermarks.getView().listReplicas(source.id()).stream()
                                 .anyMatch(replica ->
                                         replica.nodeId() == nodeId && replica.watermarkMicros() >= timestampMicros)) {
                     sourcesByNode
@@ -113,7 +113,8 @@ final class ReplicaChooser {
                     .forEach(source -> replicaErrors.put(new Replica(source.id(), nodeId), failure.getError()));
             return;
         }
-        int failureCount = failureCounts.merge(nodeId, 1, Integer::sum);
+        int maximumCount = failure.getKind() == FragmentFailure.Kind.RESTORING ? 2 : Integer.MAX_VALUE;
+        int failureCount = failureCounts.merge(nodeId, 1, (count, _) -> Math.min(count + 1, maximumCount));
         if (failure.getKind() == FragmentFailure.Kind.QUERY_ERROR || failureCount > MAX_CONSECUTIVE_FAILURES) {
             throw failure.getError();
         }
@@ -133,14 +134,14 @@ final class ReplicaChooser {
 
     private boolean hasWarmerReplica(SourceDefinition source, int nodeId, WatermarkView view) {
         return getWarmUpNanos(source, nodeId) > 0
-                && listReplicas(source, view).stream()
+                && view.listReplicas(source.id()).stream()
                         .anyMatch(replica ->
                                 replica.nodeId() != nodeId && isPreferred(source, replica.nodeId(), nodeId, Set.of()));
     }
 
     /** Returns whether a replica that is preferred to {@code nodeId} is about to apply the snapshot. */
     private boolean isUsualReplicaClose(SourceDefinition source, int nodeId, WatermarkView view) {
-        for (SourceWatermark.Replica replica : listReplicas(source, view)) {
+        for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
             if (replica.watermarkMicros() < timestampMicros
                     && replica.watermarkMicros() >= timestampMicros - MAX_AWAITED_LAG_MICROS
                     && isPreferred(source, replica.nodeId(), nodeId, Set.of())) {
@@ -150,16 +151,11 @@ final class ReplicaChooser {
         return false;
     }
 
-    private static List<SourceWatermark.Replica> listReplicas(SourceDefinition source, WatermarkView view) {
-        SourceWatermark watermark = view.findSource(source.id());
-        return watermark == null ? List.of() : watermark.replicas();
-    }
-
     private int chooseNode(SourceDefinition source, WatermarkView view, Set<Integer> preferredNodeIds) {
         int bestNodeId = NO_NODE;
         boolean hasUsableReplica = false;
         LivemirrorException error = null;
-        for (SourceWatermark.Replica replica : listReplicas(source, view)) {
+        for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
             LivemirrorException replicaError =
                     replicaErrors.isEmpty() ? null : replicaErrors.get(new Replica(source.id(), replica.nodeId()));
             if (replicaError != null) {

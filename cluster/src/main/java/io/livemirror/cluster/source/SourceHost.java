@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source;
 
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
@@ -141,6 +142,10 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     public ClusterWatermarks getWatermarks() {
         return node.getWatermarks();
+    }
+
+    public ClusterPins getPins() {
+        return node.getPins();
     }
 
     /** Returns the status of every source in the cluster, by id. */

@@ -9,6 +9,7 @@ import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.ingest.IngestEnvironment;
 import io.livemirror.cluster.source.ingest.SenderStream;
 import io.livemirror.cluster.source.object.ObjectService;
+import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
 import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.cluster.source.watermark.WatermarkExchange;
@@ -50,6 +51,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ReplicatedLog log;
     private final ReplayEnvironment replayEnvironment;
     private final WatermarkExchange exchange;
+    private final ClusterPins pins;
     private final IngestEnvironment ingestEnvironment;
     private final ObjectService objects;
     private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
@@ -92,9 +94,10 @@ public final class SourceNode implements IngestService, ServingStores {
                 environment.readExecutor(),
                 options.checkpointInterval(),
                 new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2));
-        exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace());
+        pins = new ClusterPins(transport, clock, catalog.nodes().keySet(), this, storage, restoreExecutor);
+        exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
         objects = new ObjectService(transport, replayEnvironment, catalog, this::findSession);
-        objects.setPinnedTimestamps(new long[0]);
+
         ingestEnvironment = new IngestEnvironment(
                 catalogs, clock, logExecutor, environment.readExecutor(), replayEnvironment.largeBatchMemory());
         for (int sourceId : log.getRecoveredGroupIds()) {
@@ -144,6 +147,10 @@ public final class SourceNode implements IngestService, ServingStores {
         return new TreeMap<>(stores);
     }
 
+    public ClusterPins getPins() {
+        return pins;
+    }
+
     public WatermarkTable getWatermarks() {
         return exchange.getTable();
     }
@@ -151,6 +158,10 @@ public final class SourceNode implements IngestService, ServingStores {
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
     public long runCycle() {
         long logDelayNanos = log.runCycle();
+        long[] pinnedTimestamps = pins.findDurableTimestamps();
+        if (pinnedTimestamps != null) {
+            objects.setPinnedTimestamps(pinnedTimestamps);
+        }
         return Math.min(logDelayNanos, Math.min(exchange.runCycle(), objects.runCycle()));
     }
 

@@ -136,6 +136,7 @@ final class SourceReplica {
     /** Stops serving, and then runs {@code continuation} on a thread that may block. */
     void close(Runnable continuation) {
         publishStore(null);
+        node.getPins().removeReplica(definition.id());
         if (session == null) {
             node.getReplayEnvironment().restoreExecutor().execute(continuation);
         } else {
@@ -156,7 +157,7 @@ final class SourceReplica {
         long savedIndex = group.getCommitIndex();
         long backlogBytes = 0;
         if (session != null) {
-            session.process(tail, node.getHorizonMicros());
+            session.process(tail, computeHorizon(session.findStore()));
             publishStore(session.findCurrentStore());
             backlogBytes = session.getBacklogBytes();
             // Acknowledging after replay lets a sender read its own writes, and bounds the backlog by its window.
@@ -176,6 +177,12 @@ final class SourceReplica {
         ingest.process(tail, savedIndex);
         committed.truncate(Math.min(submittedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
+    }
+
+    private long computeHorizon(@Nullable SourceStore store) {
+        return store == null
+                ? SourceStore.NO_TIMESTAMP
+                : node.getPins().limitHorizon(definition.id(), store, node.getHorizonMicros());
     }
 
     private ApplicationState computeApplicationState(long backlogBytes) {

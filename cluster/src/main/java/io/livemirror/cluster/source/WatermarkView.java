@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable observation of all sources' watermarks. */
@@ -7,6 +8,12 @@ public interface WatermarkView {
     /** Returns null if no serving replica of {@code sourceId} has reported yet. */
     @Nullable
     SourceWatermark findSource(int sourceId);
+
+    /** Returns the reachable serving replicas of a source, highest watermark first. */
+    default List<SourceWatermark.Replica> listReplicas(int sourceId) {
+        SourceWatermark source = findSource(sourceId);
+        return source == null ? List.of() : source.replicas();
+    }
 
     /**
      * Returns the highest horizon that this node knows. Replicas may refuse to pin an older timestamp, so a source whose

@@ -143,7 +143,7 @@ final class DistributedQueryTest extends QueryTestBase {
     void survivesLossOfAnyMessage() {
         cluster.insertRows(1000, 3000, PAYLOAD_LENGTH);
         Random random = new Random(5);
-        cluster.network.dropMessages(message -> message.type() != MessageType.UNPIN && random.nextInt(12) == 0);
+        cluster.network.dropMessages(_ -> random.nextInt(12) == 0);
         for (int iteration = 0; iteration < 20; iteration++) {
             assertIdRange(startQuery(iteration % 2 == 0 ? ALL_ROWS : SELF_JOIN), 9000);
         }

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests which messages a query sends. */
 final class FragmentTrafficTest extends QueryTestBase {
-    private static final int ONE_SOURCE_PIN_BYTES = MessageType.HEADER_BYTES + 2 * Long.BYTES;
 
     @Test
     void smallTableIsReadOnTheFewestNodes() {
@@ -59,15 +58,16 @@ final class FragmentTrafficTest extends QueryTestBase {
         assertThat(listMessages(MessageType.CHUNK)).anyMatch(message -> message.receiverId() == 2);
     }
 
-    /** Node 3 serves sources 2 and 3 and is silent, so the query stays open. Node 2 completes sources 1 and 2. */
     @Test
-    void slowQueryLeasesOnlyTheSourcesThatItStillReads() throws InterruptedException {
+    void transactionReadsNothingUntilItsLeaseIsAcknowledged() throws InterruptedException {
         cluster.insertRows(1000, 10, 0);
-        cluster.network.dropMessages(message -> message.senderId() == 3);
-        cluster.unreachableNodeIds.add(1);
-        try (QueryResult _ = startQuery(ALL_ROWS)) {
-            waitUntil(() -> listMessages(MessageType.PIN).stream()
-                    .anyMatch(message -> message.receiverId() == 3 && message.length() == ONE_SOURCE_PIN_BYTES));
+        cluster.network.dropMessages(message -> message.type() == null);
+        try (TransactionSnapshot transaction = cluster.services.get(1).createTransactionSnapshot()) {
+            QueryResult result = startQuery(ALL_ROWS, SnapshotOptions.DEFAULT, transaction);
+            waitUntil(() -> cluster.network.sentMessages.size() > 6);
+            assertThat(listMessages(MessageType.START)).isEmpty();
+            cluster.network.dropMessages(_ -> false);
+            assertIdRange(result, 30);
         }
     }
 

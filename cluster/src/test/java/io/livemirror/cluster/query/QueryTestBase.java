@@ -75,6 +75,7 @@ abstract class QueryTestBase {
                         transaction,
                         isAggregateCacheEnabled,
                         0,
+                        0,
                         true));
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.plan.PlanNode.Gather;

@@ -18,9 +18,11 @@ import java.util.function.Predicate;
 final class TestNetwork implements AutoCloseable {
     private final ExecutorService deliveryThread = Executors.newSingleThreadExecutor();
     private final Map<Integer, MessageReceiver> receivers = new ConcurrentHashMap<>();
+    private final Map<Integer, MessageReceiver> pinReceivers = new ConcurrentHashMap<>();
     private volatile Predicate<Message> dropRule = _ -> false;
     final Queue<Message> sentMessages = new ConcurrentLinkedQueue<>();
 
+    /** The type is null for a message about a lease. */
     record Message(int senderId, int receiverId, MessageType type, int length) {
         boolean involvesNode(int nodeId) {
             return senderId == nodeId || receiverId == nodeId;
@@ -49,19 +51,25 @@ final class TestNetwork implements AutoCloseable {
                 ByteBuffer content = ByteBuffer.allocate(
                         Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
                 Arrays.stream(parts).forEach(part -> content.put(part.duplicate()));
+                content.flip();
                 Message message = new Message(
-                        localNodeId, nodeId, MessageType.readType(content.flip().duplicate()), content.limit());
+                        localNodeId,
+                        nodeId,
+                        channel == Channel.PIN ? null : MessageType.readType(content.duplicate()),
+                        content.limit());
                 sentMessages.add(message);
                 synchronized (deliveryThread) {
                     if (!deliveryThread.isShutdown() && !dropRule.test(message)) {
-                        deliveryThread.execute(() -> receivers.get(nodeId).onMessage(localNodeId, content));
+                        deliveryThread.execute(() -> (channel == Channel.PIN ? pinReceivers : receivers)
+                                .get(nodeId)
+                                .onMessage(localNodeId, content));
                     }
                 }
             }
 
             @Override
             public void register(Channel channel, MessageReceiver receiver) {
-                receivers.put(localNodeId, receiver);
+                (channel == Channel.PIN ? pinReceivers : receivers).put(localNodeId, receiver);
             }
         };
     }

@@ -9,6 +9,8 @@ import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
@@ -40,6 +42,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -69,6 +73,8 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
 
     private final Map<Integer, SortedMap<Integer, SourceStore>> storesByNode = new TreeMap<>();
     private final Map<Integer, QueryServiceOptions> serviceOptions = new TreeMap<>();
+    private final Map<Integer, ClusterPins> pinsByNode = new TreeMap<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final List<StorageEngine> engines = new ArrayList<>();
     private volatile Catalog catalog = Catalog.createInitial("test");
     volatile long savedCatalogVersion;
@@ -93,11 +99,20 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
             SortedMap<Integer, SourceStore> stores = new TreeMap<>();
             for (int sourceId : IDS) {
                 if (getServingNodeIds(sourceId).contains(nodeId)) {
-                    stores.put(sourceId, engine.openStore(sourceId, null, new IgnoringListener()));
+                    stores.put(sourceId, engine.openStore(sourceId, null, StoreListener.NONE));
                     stores.get(sourceId).defineTable(TABLE);
                 }
             }
             storesByNode.put(nodeId, stores);
+            ClusterPins pins = new ClusterPins(
+                    network.connectNode(nodeId),
+                    new SteadyClock(Clock.SYSTEM),
+                    Set.copyOf(IDS),
+                    new FixedStores(stores),
+                    engine,
+                    timer);
+            stores.forEach((sourceId, store) -> pins.limitHorizon(sourceId, store, 0));
+            pinsByNode.put(nodeId, pins);
             serviceOptions.put(
                     nodeId,
                     new QueryServiceOptions(
@@ -109,9 +124,16 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
                             maxRunningQueries));
             startService(nodeId);
         }
+        spreadLeases();
+        var _ = timer.scheduleWithFixedDelay(this::spreadLeases, 20, 20, TimeUnit.MILLISECONDS);
     }
 
-    /** Replaces a node's query service, which loses its caches and leases, and keeps its stores. */
+    private void spreadLeases() {
+        pinsByNode.forEach((senderId, sender) -> pinsByNode.forEach(
+                (receiverId, receiver) -> receiver.mergeLeases(senderId, sender.encodeLeases(receiverId))));
+    }
+
+    /** Replaces a node's query service, which loses its caches and keeps its stores. */
     void restartService(int nodeId) {
         services.get(nodeId).close();
         startService(nodeId);
@@ -125,7 +147,8 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
                         network.connectNode(nodeId),
                         this,
                         this,
-                        new FixedStores(storesByNode.get(nodeId))));
+                        new FixedStores(storesByNode.get(nodeId)),
+                        pinsByNode.get(nodeId)));
     }
 
     @Override
@@ -255,6 +278,8 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     public void close() {
         services.values().forEach(QueryService::close);
         network.close();
+        timer.close();
+        pinsByNode.values().forEach(pins -> IDS.forEach(pins::removeReplica));
         storesByNode.values().forEach(stores -> stores.values().forEach(SourceStore::close));
         engines.forEach(StorageEngine::close);
     }
@@ -312,19 +337,5 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
         public SortedMap<Integer, SourceStore> getStores() {
             return stores;
         }
-    }
-
-    private static final class IgnoringListener implements StoreListener {
-        @Override
-        public void onWorkAvailable() {}
-
-        @Override
-        public void onFilesUploaded(long uploadTerm, byte[] announcement) {}
-
-        @Override
-        public void onCheckpointWritten(long uploadTerm, String checkpointName) {}
-
-        @Override
-        public void onCheckpointFailed(long uploadTerm, IOException cause) {}
     }
 }

@@ -6,8 +6,10 @@ public enum Channel {
     LOG,
     /** Watermarks and other small, urgent messages about sources. */
     CONTROL,
-    /** Query fragments, pins and results. */
+    /** Query fragments and results. */
     QUERY,
+    /** Confirmations of snapshot leases. */
+    PIN,
     /** The per-node rows of system tables. */
     STATUS,
     /** Announcements of catalog versions. */

@@ -9,4 +9,7 @@ public interface MessageReceiver {
 
     /** Reports that a connection to or from {@code nodeId} closed or was refused, as when its process is killed. */
     default void onDisconnected(int nodeId) {}
+
+    /** Reports, before {@link #onDisconnected}, that no process listens at the address of {@code nodeId}. */
+    default void onRefused(int nodeId) {}
 }

@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Queue;
@@ -15,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +34,7 @@ final class OutboundLink {
     private final PeerSettings settings;
     private final PeerHandshake handshake;
     private final EventLoop eventLoop;
-    private final Runnable disconnectionListener;
+    private final Supplier<MessageReceiver> receiver;
     private final Queue<ByteBuf> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
@@ -41,11 +44,15 @@ final class OutboundLink {
     private long acknowledgementCount;
 
     OutboundLink(
-            PeerSettings settings, int nodeId, Channel channel, EventLoop eventLoop, Runnable disconnectionListener) {
+            PeerSettings settings,
+            int nodeId,
+            Channel channel,
+            EventLoop eventLoop,
+            Supplier<MessageReceiver> receiver) {
         this.settings = settings;
         this.handshake = new PeerHandshake(settings.clusterId(), settings.localNodeId(), nodeId, channel);
         this.eventLoop = eventLoop;
-        this.disconnectionListener = disconnectionListener;
+        this.receiver = receiver;
     }
 
     void send(ByteBuffer... parts) {
@@ -134,6 +141,10 @@ final class OutboundLink {
                 eventLoop, address, settings.clientTls(), CONNECT_TIMEOUT_MILLIS, new AcknowledgementHandler());
         var _ = attempt.addListener(_ -> {
             if (!attempt.isSuccess()) {
+                if (attempt.cause() instanceof ConnectException
+                        && !(attempt.cause() instanceof ConnectTimeoutException)) {
+                    receiver.get().onRefused(handshake.receiverNodeId());
+                }
                 handleDisconnection();
                 return;
             }
@@ -164,7 +175,7 @@ final class OutboundLink {
             queuedBytes.addAndGet(-frame.readableBytes());
             frame.release();
         }
-        disconnectionListener.run();
+        receiver.get().onDisconnected(handshake.receiverNodeId());
     }
 
     private final class AcknowledgementHandler extends ChannelInboundHandlerAdapter {

@@ -70,6 +70,6 @@ public final class TcpTransport implements Transport, AutoCloseable {
                 key.nodeId(),
                 key.channel(),
                 pollerLoops.getOrDefault(key.channel(), eventLoops.next()),
-                () -> getReceiver(key.channel()).onDisconnected(key.nodeId()));
+                () -> getReceiver(key.channel()));
     }
 }

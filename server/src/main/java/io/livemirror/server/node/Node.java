@@ -153,7 +153,8 @@ final class Node {
                 transport,
                 propagator,
                 host.getWatermarks(),
-                host));
+                host,
+                host.getPins()));
         PostgresConnector connector = addService(PostgresConnector.start(
                 config.node().id(), catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool")));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);

@@ -2,6 +2,7 @@ package io.livemirror.storage.checkpoint;
 
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.GarbageObjects;
+import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
@@ -50,7 +51,7 @@ public final class CheckpointCoordinator {
     private long waitingUntilNanos;
 
     /** The last committed checkpoint whose manifest has been read. */
-    private record Committed(ObjectName name, GarbageObjects garbage) {}
+    private record Committed(ObjectName name, GarbageObjects garbage, long watermark) {}
 
     public CheckpointCoordinator(
             MaintenanceContext context, SourceTables tables, MaintenanceScheduler scheduler, StoreListener listener) {
@@ -64,14 +65,14 @@ public final class CheckpointCoordinator {
         waitingUntilNanos = nextReadNanos;
     }
 
-    public void restoreCheckpoint(String checkpointName) throws IOException {
+    public void restoreCheckpoint(String checkpointName, boolean withIndex) throws IOException {
         ObjectName name = parseName(checkpointName);
         try (var _ = source.objects().referenceAllObjects()) {
             Manifest manifest = Manifest.readManifest(source.objects(), name);
-            new CheckpointRestorer(source, tables, name, manifest).restoreState();
+            new CheckpointRestorer(source, tables, name, manifest).restoreState(withIndex);
             GarbageObjects garbage = manifest.describeGarbage(name);
             role.setCommittedNames(garbage.referencedNames());
-            committed = new Committed(name, garbage);
+            committed = new Committed(name, garbage, manifest.watermark());
         }
     }
 
@@ -175,6 +176,12 @@ public final class CheckpointCoordinator {
         }
     }
 
+    /** Thread-safe. */
+    public long getCommittedWatermark() {
+        Committed last = committed;
+        return last == null ? SourceStore.NO_TIMESTAMP : last.watermark;
+    }
+
     /** Returns whether the manifest of the last committed checkpoint has yet to be read. */
     public boolean hasUnreadManifest() {
         return unreadName != null;
@@ -212,7 +219,7 @@ public final class CheckpointCoordinator {
     }
 
     private void applyManifest(ObjectName name, Manifest manifest, GarbageObjects garbage) {
-        committed = new Committed(name, garbage);
+        committed = new Committed(name, garbage, manifest.watermark());
         source.objects().getDamageByName().remove(name);
         manifest.tables().forEach(this::recordDiscardedRows);
         if (role.getTermNumber() != 0) {

@@ -41,7 +41,8 @@ final class CheckpointRestorer {
         this.manifest = manifest;
     }
 
-    void restoreState() throws IOException {
+    /** Without its index, the store can be read but not replayed into. */
+    void restoreState(boolean withIndex) throws IOException {
         context.snapshots().advanceWatermark(manifest.watermark());
         context.snapshots().advanceHorizon(manifest.horizon());
         tables.restoreCounters(manifest.anomalyCount(), manifest.lastCommitTimestamp());
@@ -49,9 +50,12 @@ final class CheckpointRestorer {
 
         for (Manifest.Table table : manifest.tables()) {
             TableStore defined = tables.defineTable(table.schema());
-            restoreUnlessCorrupt(defined, () -> openObjects(defined, table));
+            restoreUnlessCorrupt(defined, () -> openObjects(defined, table, withIndex));
         }
         applyDeletions();
+        if (!withIndex) {
+            return;
+        }
         for (TableStore table : tables.getTables()) {
             restoreUnlessCorrupt(table, () -> indexUncoveredRows(table));
         }
@@ -69,7 +73,7 @@ final class CheckpointRestorer {
         }
     }
 
-    private void openObjects(TableStore table, Manifest.Table stored) throws IOException {
+    private void openObjects(TableStore table, Manifest.Table stored, boolean withIndex) throws IOException {
         table.getTimeline().setNextRowId(stored.nextRowId());
         table.setEpochs(stored.epochs());
         if (table.getCurrentEpoch().isUnreadable()) {
@@ -83,7 +87,9 @@ final class CheckpointRestorer {
             // After a failure, closing the store unmaps them.
             table.replaceGroups(List.of(), groups);
         }
-        context.objects().openObjects(stored.runs(), this::openRun, run -> run.ifPresent(table::addRun));
+        if (withIndex) {
+            context.objects().openObjects(stored.runs(), this::openRun, run -> run.ifPresent(table::addRun));
+        }
     }
 
     /** A corrupt run is left out, and then rebuilt from the keys in the data files. */

@@ -48,6 +48,10 @@ record Manifest(
         return Envelope.decodeJson(objects.readObject(name), Manifest.class, objects.formatKey(name));
     }
 
+    boolean containsSnapshot(long timestamp) {
+        return horizon <= timestamp && timestamp <= watermark;
+    }
+
     /** Returns what the commit of this manifest under {@code name} makes garbage. */
     GarbageObjects describeGarbage(ObjectName name) {
         Set<ObjectName> names = new HashSet<>(deletionObjects);

@@ -46,14 +46,33 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
             Manifest manifest = name.kind() == ObjectName.Kind.CHECKPOINT && !uncoveredTimestamps.isEmpty()
                     ? findManifest(name)
                     : null;
-            if (manifest != null
-                    && uncoveredTimestamps.removeIf(
-                            timestamp -> manifest.horizon() <= timestamp && timestamp <= manifest.watermark())) {
+            if (manifest != null && uncoveredTimestamps.removeIf(manifest::containsSnapshot)) {
                 retainedNames.add(name);
                 retainedNames.addAll(manifest.describeGarbage(name).referencedNames());
             }
         }
         return new DeletionCandidates(names, names.removeAll(retainedNames));
+    }
+
+    /** Returns the newest checkpoint that holds the snapshot at {@code timestamp}, or null. */
+    public @Nullable ObjectName findCheckpoint(long timestamp) throws IOException {
+        UnreadableFileException damage = null;
+        for (ObjectName name : objects.listObjects().reversed()) {
+            try {
+                if (name.kind() == ObjectName.Kind.CHECKPOINT
+                        && Manifest.readManifest(objects, name).containsSnapshot(timestamp)) {
+                    return name;
+                }
+            } catch (NoSuchFileException _) {
+                // It was deleted after the listing, so no pin references it.
+            } catch (UnreadableFileException e) {
+                damage = e;
+            }
+        }
+        if (damage != null) {
+            throw damage;
+        }
+        return null;
     }
 
     private @Nullable Manifest findManifest(ObjectName name) throws IOException {

@@ -69,8 +69,8 @@ final class LocalSourceStore implements SourceStore {
         damage = new DamageMonitor(context, tables, checkpoints);
     }
 
-    void restoreCheckpoint(String checkpointName) throws IOException {
-        checkpoints.restoreCheckpoint(checkpointName);
+    void restoreCheckpoint(String checkpointName, boolean withIndex) throws IOException {
+        checkpoints.restoreCheckpoint(checkpointName, withIndex);
     }
 
     @Override
@@ -192,6 +192,11 @@ final class LocalSourceStore implements SourceStore {
     @Override
     public long getWatermark() {
         return context.snapshots().getWatermark();
+    }
+
+    @Override
+    public long getCheckpointWatermark() {
+        return checkpoints.getCommittedWatermark();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.CheckpointContents;
 import io.livemirror.storage.MemoryUsage;
+import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
@@ -17,6 +18,7 @@ import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.DroppedSources;
 import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectReferences;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.SpillDirectory;
@@ -64,6 +66,26 @@ public final class LocalStorageEngine implements StorageEngine {
     @Override
     public SourceStore openStore(int sourceId, @Nullable String checkpointName, StoreListener listener)
             throws IOException {
+        return restoreStore(sourceId, checkpointName, listener, true);
+    }
+
+    @Override
+    public @Nullable SnapshotPin pinCheckpoint(int sourceId, long timestamp) throws IOException {
+        ObjectName name = getInventory(sourceId).findCheckpoint(timestamp);
+        if (name == null) {
+            return null;
+        }
+        try (SourceStore store = restoreStore(sourceId, name.toString(), StoreListener.NONE, false)) {
+            if (store.hasUnreadableTable()) {
+                throw new IOException(store.findCorruption());
+            }
+            return store.pinSnapshot(timestamp);
+        }
+    }
+
+    private SourceStore restoreStore(
+            int sourceId, @Nullable String checkpointName, StoreListener listener, boolean withIndex)
+            throws IOException {
         SourceObjects objects = createObjects(sourceId);
         SourceContext context =
                 new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
@@ -71,7 +93,7 @@ public final class LocalStorageEngine implements StorageEngine {
                 context, listener, background, rewritePermits, new DiskActivity(disk), recentPages);
         try {
             if (checkpointName != null) {
-                store.restoreCheckpoint(checkpointName);
+                store.restoreCheckpoint(checkpointName, withIndex);
             }
             return store;
         } catch (IOException | RuntimeException e) {

@@ -22,8 +22,15 @@ sealed interface ControlMessage {
      *
      * @param subscribes whether the receiver should also send each change, for a short lease
      * @param coordinates whether the sender computes the horizon
+     * @param leases accompany the horizon of a coordinator, and the reply; otherwise empty
      */
-    record Poll(long sentMicros, boolean subscribes, boolean coordinates, long horizonMicros, long catalogVersion)
+    record Poll(
+            long sentMicros,
+            boolean subscribes,
+            boolean coordinates,
+            long horizonMicros,
+            long catalogVersion,
+            byte[] leases)
             implements ControlMessage {}
 
     /**
@@ -38,19 +45,20 @@ sealed interface ControlMessage {
             long clockOriginMicros,
             long wallMicros,
             long catalogVersion,
+            byte[] leases,
             List<ReplicaReport> replicas)
             implements ControlMessage {}
 
     static ByteBuffer encode(ControlMessage message) {
         return switch (message) {
             case Poll poll -> {
-                ByteBuffer target = ByteBuffer.allocate(MAX_FIXED_BYTES).put(VERSION);
+                ByteBuffer target = ByteBuffer.allocate(MAX_FIXED_BYTES + poll.leases().length)
+                        .put(VERSION);
                 Fields.putBoolean(target, true);
                 Fields.putBoolean(target.putLong(poll.sentMicros()), poll.subscribes());
                 Fields.putBoolean(target, poll.coordinates());
-                yield target.putLong(poll.horizonMicros())
-                        .putLong(poll.catalogVersion())
-                        .flip();
+                Fields.putBytes(target.putLong(poll.horizonMicros()).putLong(poll.catalogVersion()), poll.leases());
+                yield target.flip();
             }
             case Report report -> encodeReport(report);
         };
@@ -69,18 +77,20 @@ sealed interface ControlMessage {
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
                         source.getLong(),
-                        source.getLong())
+                        source.getLong(),
+                        Fields.getBytes(source))
                 : new Report(
                         source.getLong(),
                         source.getLong(),
                         source.getLong(),
                         source.getLong(),
                         source.getLong(),
+                        Fields.getBytes(source),
                         decodeReplicas(source));
     }
 
     private static ByteBuffer encodeReport(Report report) {
-        int maximumBytes = MAX_FIXED_BYTES;
+        int maximumBytes = MAX_FIXED_BYTES + report.leases().length;
         for (ReplicaReport replica : report.replicas()) {
             maximumBytes += MAX_FIXED_BYTES + encodeError(replica).length;
         }
@@ -88,6 +98,7 @@ sealed interface ControlMessage {
         Fields.putBoolean(target, false);
         target.putLong(report.pollSentMicros()).putLong(report.sentMicros()).putLong(report.clockOriginMicros());
         target.putLong(report.wallMicros()).putLong(report.catalogVersion());
+        Fields.putBytes(target, report.leases());
         for (ReplicaReport replica : report.replicas()) {
             target.putInt(replica.sourceId()).putInt(replica.leaderNodeId());
             Fields.putBoolean(target, replica.serving());

@@ -3,6 +3,8 @@ package io.livemirror.cluster.source.watermark;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogExchange;
 import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
@@ -44,6 +46,7 @@ public final class WatermarkExchange {
     private final int nodeId;
     private final long horizonGraceMicros;
     private final WatermarkTable table;
+    private final ClusterPins pins;
     private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
     private final SortedMap<Integer, ReplicaReport> unsentReports = new TreeMap<>();
     private final List<ReplicaReport> unpublishedReports = new ArrayList<>();
@@ -59,7 +62,13 @@ public final class WatermarkExchange {
     private record Observation(long steadyMicros, long clusterWatermarkMicros) {}
 
     public WatermarkExchange(
-            Transport transport, SteadyClock clock, Executor logExecutor, Catalog catalog, Duration horizonGrace) {
+            Transport transport,
+            SteadyClock clock,
+            Executor logExecutor,
+            Catalog catalog,
+            Duration horizonGrace,
+            ClusterPins pins) {
+        this.pins = pins;
         this.transport = transport;
         this.clock = clock;
         this.catalog = catalog;
@@ -76,6 +85,9 @@ public final class WatermarkExchange {
                     case ControlMessage.Poll poll -> logExecutor.execute(() -> answerPoll(senderNodeId, poll));
                     case ControlMessage.Report report -> {
                         requestNewerCatalog(senderNodeId, report.catalogVersion());
+                        if (report.leases().length > 0) {
+                            pins.mergeLeases(senderNodeId, report.leases());
+                        }
                         table.putRemoteReport(senderNodeId, report);
                     }
                 }
@@ -99,6 +111,7 @@ public final class WatermarkExchange {
 
     public void setCatalog(Catalog newCatalog) {
         catalog = newCatalog;
+        pins.setMemberIds(catalog.nodes().keySet());
         reports.keySet().retainAll(catalog.sources().keySet());
         table.setCatalog(catalog, nodeId);
         unpublishedReports.addAll(reports.values());
@@ -126,11 +139,12 @@ public final class WatermarkExchange {
             nextPollMicros = nowMicros + POLL_INTERVAL_MICROS;
             leaseEndMicros.values().removeIf(endMicros -> endMicros < nowMicros);
             table.expireSilentPeers();
+            pins.probeGateways();
             pollPeers(nowMicros);
         }
         if (!unsentReports.isEmpty() && nowMicros >= nextSendMicros) {
             if (!leaseEndMicros.isEmpty()) {
-                ByteBuffer encoded = encodeReport(ControlMessage.NONE, unsentReports);
+                ByteBuffer encoded = encodeReport(ControlMessage.NONE, LogEntry.NO_BYTES, unsentReports);
                 leaseEndMicros.keySet().forEach(peerId -> transport.send(peerId, Channel.CONTROL, encoded));
             }
             unsentReports.clear();
@@ -148,7 +162,7 @@ public final class WatermarkExchange {
         boolean coordinates = rank == 0
                 || nowMicros - coordinatorContactMicros > COORDINATOR_TIMEOUT_MICROS + rank * POLL_INTERVAL_MICROS;
         boolean subscribes = table.isInDemand();
-        if (coordinates) {
+        if (coordinates && pins.findDurableTimestamps() != null) {
             observations.add(new Observation(nowMicros, table.computeClusterWatermark(catalog)));
             while (!observations.isEmpty()
                     && nowMicros - observations.getFirst().steadyMicros() >= horizonGraceMicros) {
@@ -156,8 +170,7 @@ public final class WatermarkExchange {
             }
         }
         if (coordinates || subscribes) {
-            ByteBuffer poll = ControlMessage.encode(
-                    new ControlMessage.Poll(nowMicros, subscribes, coordinates, horizonMicros, catalog.version()));
+
             // The coordinator's polls carry the horizon, so it omits none.
             long renewalMicros = coordinates
                     ? 0
@@ -165,7 +178,16 @@ public final class WatermarkExchange {
                             MAX_RENEWAL_MICROS,
                             RENEWAL_MICROS_PER_NODE * catalog.nodes().size());
             table.listPeersToPoll(nowMicros - renewalMicros, nowMicros - POLL_INTERVAL_MICROS)
-                    .forEach(peerId -> transport.send(peerId, Channel.CONTROL, poll));
+                    .forEach(peerId -> transport.send(
+                            peerId,
+                            Channel.CONTROL,
+                            ControlMessage.encode(new ControlMessage.Poll(
+                                    nowMicros,
+                                    subscribes,
+                                    coordinates,
+                                    horizonMicros,
+                                    catalog.version(),
+                                    coordinates ? pins.encodeLeases(peerId) : LogEntry.NO_BYTES))));
         }
     }
 
@@ -184,8 +206,16 @@ public final class WatermarkExchange {
         if (poll.coordinates() && peerId < nodeId) {
             coordinatorContactMicros = clock.getMicros();
         }
-        advanceHorizon(poll.horizonMicros());
-        transport.send(peerId, Channel.CONTROL, encodeReport(poll.sentMicros(), reports));
+        if (poll.coordinates() && pins.mergeLeases(peerId, poll.leases())) {
+            advanceHorizon(poll.horizonMicros());
+        }
+        transport.send(
+                peerId,
+                Channel.CONTROL,
+                encodeReport(
+                        poll.sentMicros(),
+                        poll.coordinates() ? pins.encodeLeases(peerId) : LogEntry.NO_BYTES,
+                        reports));
     }
 
     private void advanceHorizon(long candidateMicros) {
@@ -195,13 +225,14 @@ public final class WatermarkExchange {
         }
     }
 
-    private ByteBuffer encodeReport(long pollSentMicros, SortedMap<Integer, ReplicaReport> replicas) {
+    private ByteBuffer encodeReport(long pollSentMicros, byte[] leases, SortedMap<Integer, ReplicaReport> replicas) {
         return ControlMessage.encode(new ControlMessage.Report(
                 pollSentMicros,
                 clock.getMicros(),
                 clock.getOriginMicros(),
                 clock.getWallMicros(),
                 catalog.version(),
+                leases,
                 List.copyOf(replicas.values())));
     }
 }

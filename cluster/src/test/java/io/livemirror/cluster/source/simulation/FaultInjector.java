@@ -46,6 +46,7 @@ final class FaultInjector {
                 this::zeroObjectReads,
                 this::moveSource,
                 this::idleSource,
+                this::addSource,
                 _ -> cluster.addColumn());
         // Each seed uses a subset, so that some runs repeat a few kinds of fault many times.
         while (faults.size() < 2) {
@@ -213,7 +214,12 @@ final class FaultInjector {
 
     private void failObjectStoreOnNode(SimulatedNode node) {
         node.objectStore.isUnreachable = true;
-        scheduleRepair(() -> node.objectStore.isUnreachable = false);
+        scheduleRepair(() -> {
+            node.objectStore.isUnreachable = false;
+            if (node.process != null) {
+                node.process.refreshCatalog();
+            }
+        });
     }
 
     private void zeroObjectReads(SimulatedNode node) {
@@ -225,6 +231,15 @@ final class FaultInjector {
             node.start();
         }
         scheduleRepair(() -> node.objectStore.zeroedKeys = _ -> false);
+    }
+
+    /** One node learns of the source only from its peers. */
+    private void addSource(SimulatedNode node) {
+        if (cluster.senders.size() < 3) {
+            diskLossAllowed = false;
+            failObjectStoreOnNode(node);
+            cluster.gatewayChecker.addSource();
+        }
     }
 
     private void idleSource(SimulatedNode unused) {

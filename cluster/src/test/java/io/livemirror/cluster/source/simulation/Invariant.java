@@ -22,6 +22,12 @@ enum Invariant {
     VALID_DATA_IS_ACCEPTED,
     /** A snapshot holds exactly the transactions at or below its timestamp, on every replica and while it is pinned. */
     SNAPSHOT_IS_EXACT_PREFIX,
+    /** A snapshot after the return of CREATE SOURCE or ACTIVATE reads that source, on every gateway. */
+    SNAPSHOT_HAS_ALL_SOURCES,
+    /** A gateway's snapshots never decrease, also when sources join. */
+    SNAPSHOT_NEVER_DECREASES,
+    /** No replica, even a restarted or a new one, loses a snapshot while its gateway's process holds the lease. */
+    LEASED_SNAPSHOT_STAYS_READABLE,
     /** Whatever is saved can be replayed, and every committed checkpoint that still exists can be restored. */
     REPLAY_NEVER_FAILS,
     /** No object is deleted while a replica or a pin on a node that replies references it. */

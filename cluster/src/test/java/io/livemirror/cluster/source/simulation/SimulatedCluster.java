@@ -36,6 +36,7 @@ final class SimulatedCluster implements AutoCloseable {
     final SourceHostOptions options;
     final LogChecker logChecker;
     final SnapshotChecker snapshotChecker;
+    final GatewayChecker gatewayChecker;
     final List<SimulatedNode> nodes = new ArrayList<>();
     final List<SimulatedSender> senders = new ArrayList<>();
 
@@ -62,6 +63,7 @@ final class SimulatedCluster implements AutoCloseable {
         network = new SimulatedNetwork(scheduler);
         objectStore = new FaultyObjectStore(scheduler);
         snapshotChecker = new SnapshotChecker(this);
+        gatewayChecker = new GatewayChecker(this);
         // Small limits make rotation, backpressure and reads from disk frequent.
         options = new SourceHostOptions(
                 Path.of("log"),
@@ -129,8 +131,12 @@ final class SimulatedCluster implements AutoCloseable {
 
     /** Creates a source without a sender. */
     int createSource() {
+        return createSource(false);
+    }
+
+    int createSource(boolean isStaged) {
         int sourceId = getCatalog().nextId();
-        updateCatalog(editor -> editor.createSource("shard_" + sourceId, false, null));
+        updateCatalog(editor -> editor.createSource("shard_" + sourceId, isStaged, null));
         logChecker.addSource(sourceId);
         return sourceId;
     }

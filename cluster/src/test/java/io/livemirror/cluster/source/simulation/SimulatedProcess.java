@@ -41,7 +41,7 @@ final class SimulatedProcess {
 
     private final Scheduler scheduler;
     final SimulatedNode node;
-    private final CatalogService catalogs;
+    final CatalogService catalogs;
     final StorageEngine engine;
     private final List<SourceStore> openedStores = new ArrayList<>();
     private final Queue<Runnable> logTasks = new ArrayDeque<>();
@@ -104,7 +104,9 @@ final class SimulatedProcess {
     }
 
     void refreshCatalog() {
-        runTask(catalogs::refresh);
+        if (!node.objectStore.isUnreachable) {
+            runTask(catalogs::refresh);
+        }
     }
 
     boolean isResponsive() {
@@ -127,6 +129,7 @@ final class SimulatedProcess {
         running = false;
         paused = false;
         openPins.forEach(SnapshotPin::close);
+        catalogs.getCatalog().sources().keySet().forEach(sourceNode.getPins()::removeReplica);
         openedStores.forEach(SourceStore::close);
         // Pending jobs hold memory until they have run, but must have no effect on the object store any more.
         objectStore.runDisconnected(() -> {
@@ -181,6 +184,11 @@ final class SimulatedProcess {
             node.restoreCount += checkpointName == null ? 0 : 1;
             openedStores.add(store);
             return store;
+        }
+
+        @Override
+        public SnapshotPin pinCheckpoint(int sourceId, long timestamp) throws IOException {
+            return engine.pinCheckpoint(sourceId, timestamp);
         }
 
         @Override

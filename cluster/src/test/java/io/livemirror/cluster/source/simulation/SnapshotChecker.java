@@ -106,7 +106,7 @@ final class SnapshotChecker {
         return isRead;
     }
 
-    private boolean checkPin(SimulatedNode node, SnapshotPin pin, SimulatedSender sender) {
+    boolean checkPin(SimulatedNode node, SnapshotPin pin, SimulatedSender sender) {
         String corruption = pin.findCorruption(cluster.getSchema().id());
         if (corruption != null) {
             Invariant.REFERENCED_OBJECTS_ARE_READABLE.check(node.mayFindDamage(), () -> corruption);

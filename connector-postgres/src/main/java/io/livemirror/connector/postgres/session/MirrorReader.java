@@ -97,6 +97,7 @@ public final class MirrorReader {
                 null,
                 false,
                 0,
+                0,
                 false);
         try (QueryResult result = gateway.startQuery(request)) {
             for (Batch batch = readBatch(result); batch != null; batch = readBatch(result)) {

@@ -1,5 +1,0 @@
-package io.livemirror.cluster.query;
-
-/** One source's snapshot that a gateway has pinned on this node. */
-public record PinStatus(
-        int gatewayNodeId, long snapshotId, int sourceId, long timestampMicros, long ageMicros, long retainedBytes) {}

@@ -1,0 +1,397 @@
+package io.livemirror.cluster.source.pin;
+
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.log.wal.Fields;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageEngine;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's copy of all leases, and the pins that they cause on its replicas. Leases travel with the horizon, so a node
+ * never learns a horizon without the leases below it. It has no thread of its own. Thread-safe.
+ */
+public final class ClusterPins implements MessageReceiver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterPins.class);
+
+    /** To a replica: the id of a lease, and its gateway's list. */
+    private static final byte CONFIRMATION_REQUEST = 1;
+    /** To the gateway: the id, the sources that are pinned, and those that cannot be. */
+    private static final byte CONFIRMATION = 2;
+
+    private static final byte PROBE = 3;
+    private static final byte PROBE_REPLY = 4;
+
+    private final Transport transport;
+    private final int nodeId;
+    private final SteadyClock clock;
+    private final ServingStores stores;
+    private final StorageEngine storage;
+    private final Executor restoreExecutor;
+    private final LeaseTable table;
+    private final GatewayMonitor monitor = new GatewayMonitor();
+    private final SortedMap<Integer, ReplicaPins> replicas = new TreeMap<>();
+    private final Map<Long, LeaseConfirmation> confirmations = new HashMap<>();
+    private final Set<Long> revokedTimestamps = new HashSet<>();
+    /** The peers that may know leases from before this process started, and have neither answered nor failed to. */
+    private final Set<Integer> unheardPeerIds;
+
+    private List<SnapshotLease> leases = List.of();
+    private volatile long @Nullable [] durableTimestamps;
+    private long nextProbeMicros;
+
+    public ClusterPins(
+            Transport transport,
+            SteadyClock clock,
+            Set<Integer> memberIds,
+            ServingStores stores,
+            StorageEngine storage,
+            Executor restoreExecutor) {
+        this.transport = transport;
+        this.clock = clock;
+        this.stores = stores;
+        this.storage = storage;
+        this.restoreExecutor = restoreExecutor;
+        nodeId = transport.getLocalNodeId();
+        table = new LeaseTable(nodeId, clock.getOriginMicros());
+        unheardPeerIds = new HashSet<>(memberIds);
+        unheardPeerIds.remove(nodeId);
+        setMemberIds(memberIds);
+        transport.register(Channel.PIN, this);
+    }
+
+    /** Starts a lease of this gateway. The other nodes learn of it with their next horizon. */
+    public synchronized void addLease(SnapshotLease lease) {
+        table.setOwnLeases(Stream.concat(table.getLeases(nodeId).stream(), Stream.of(lease))
+                .toList());
+        applyLeases();
+    }
+
+    public synchronized void removeLease(SnapshotLease lease) {
+        confirmations.remove(lease.id());
+        table.setOwnLeases(table.getLeases(nodeId).stream()
+                .filter(other -> other.id() != lease.id())
+                .toList());
+        applyLeases();
+    }
+
+    /** Asks the replicas that have not answered yet to pin an added lease. Repeat it while the result is pending. */
+    public synchronized LeaseConfirmation requestConfirmation(SnapshotLease lease, WatermarkView view) {
+        boolean isRepeated = confirmations.containsKey(lease.id());
+        LeaseConfirmation confirmation = confirmations.computeIfAbsent(lease.id(), _ -> new LeaseConfirmation(lease));
+        ByteBuffer ownLeases = table.encodeOwnLeases();
+        List<Integer> peerIds = confirmation.listAwaitedNodeIds(view).stream()
+                .filter(id -> id != nodeId)
+                .toList();
+        peerIds.forEach(peerId ->
+                transport.send(peerId, Channel.PIN, encodeHeader(CONFIRMATION_REQUEST, lease.id()), ownLeases));
+        // Only a peer can pass the lease on while this process is paused, so one should answer first.
+        if (isRepeated || peerIds.isEmpty()) {
+            answerRequest(nodeId, lease);
+        }
+        return confirmation;
+    }
+
+    public synchronized boolean isLeased(long leaseId) {
+        return leases.stream().anyMatch(lease -> lease.id() == leaseId);
+    }
+
+    /** Pins a source for a reader: in its store, through a lease, or in the checkpoint that a lease has kept. */
+    public PinResult pinSource(int sourceId, long timestampMicros) {
+        SourceStore store = stores.findStore(sourceId);
+        if (store == null) {
+            return PinResult.Refusal.UNAVAILABLE;
+        }
+        SnapshotPin pin = store.pinSnapshot(timestampMicros);
+        if (pin != null) {
+            return new PinResult.Pinned(pin, pin::close);
+        }
+        return store.getHorizon() <= timestampMicros
+                ? PinResult.Refusal.UNAVAILABLE
+                : pinBelowHorizon(sourceId, timestampMicros);
+    }
+
+    /** Applies the leases to {@code store}, the source's current one, and returns how far its horizon may advance. */
+    public synchronized long limitHorizon(int sourceId, SourceStore store, long horizonMicros) {
+        ReplicaPins replica = replicas.get(sourceId);
+        if (replica == null || !replica.store.equals(store)) {
+            removeReplica(sourceId);
+            replica = new ReplicaPins(store);
+            replicas.put(sourceId, replica);
+            applyLeases(sourceId, replica);
+        }
+        return Math.min(horizonMicros, replica.pinAppliedTimestamps());
+    }
+
+    /** Releases the pins of a store that is closing. */
+    public synchronized void removeReplica(int sourceId) {
+        ReplicaPins replica = replicas.remove(sourceId);
+        if (replica != null) {
+            replica.setTimestamps(Map.of(), clock.getMicros());
+        }
+    }
+
+    /** Returns the sorted timestamps whose checkpoints must be kept, or null while this node may be missing some. */
+    public long @Nullable [] findDurableTimestamps() {
+        return durableTimestamps;
+    }
+
+    /** Gives up the oldest snapshot that this node has held for {@code minAge}, and returns its timestamp. */
+    public synchronized OptionalLong revokeOldestPin(Duration minAge) {
+        OptionalLong oldest = listPins().stream()
+                .filter(pin -> pin.ageMicros() >= TimeUnit.MICROSECONDS.convert(minAge))
+                .mapToLong(PinStatus::timestampMicros)
+                .min();
+        if (oldest.isPresent()) {
+            revokedTimestamps.add(oldest.getAsLong());
+            applyLeases();
+        }
+        return oldest;
+    }
+
+    public synchronized List<PinStatus> listPins() {
+        List<PinStatus> statuses = new ArrayList<>();
+        for (int gatewayId : listRunningGatewayIds()) {
+            for (SnapshotLease lease : table.getLeases(gatewayId)) {
+                replicas.forEach((sourceId, replica) -> {
+                    ReplicaPins.Hold hold =
+                            lease.sourceIds().get(sourceId) ? replica.holds.get(lease.timestampMicros()) : null;
+                    if (hold != null
+                            && (hold.pin != null || (hold.isDurable && hold.refusal != PinResult.Refusal.DISCARDED))) {
+                        statuses.add(new PinStatus(
+                                gatewayId,
+                                lease.id(),
+                                lease.processId(),
+                                sourceId,
+                                lease.timestampMicros(),
+                                clock.getMicros() - hold.createdMicros,
+                                hold.pin == null ? 0 : hold.pin.pin.getRetainedBytes()));
+                    }
+                });
+            }
+        }
+        return statuses;
+    }
+
+    public synchronized void setMemberIds(Set<Integer> memberIds) {
+        table.setMemberIds(memberIds);
+        unheardPeerIds.retainAll(memberIds);
+        applyLeases();
+    }
+
+    /** Returns what must accompany a horizon to {@code peerId}, or the reply to its horizon. */
+    public synchronized byte[] encodeLeases(int peerId) {
+        ByteBuffer changes = table.encodeChanges(peerId);
+        ByteBuffer target = ByteBuffer.allocate(1 + changes.remaining());
+        Fields.putBoolean(target, unheardPeerIds.isEmpty());
+        return target.put(changes).array();
+    }
+
+    /** Merges a peer's leases, and returns whether this node now has all of them, and so may adopt the peer's horizon. */
+    public synchronized boolean mergeLeases(int peerId, byte[] encoded) {
+        ByteBuffer source = ByteBuffer.wrap(encoded);
+        boolean peerHasAll = Fields.getBoolean(source);
+        long changeCount = table.getChangeCount();
+        boolean isComplete = table.mergeChanges(peerId, source);
+        boolean hasHeard = isComplete && unheardPeerIds.removeIf(id -> peerHasAll || id == peerId);
+        if (hasHeard || changeCount != table.getChangeCount()) {
+            applyLeases();
+        }
+        return isComplete;
+    }
+
+    /** Probes, when that is due, the gateways whose leases have not changed. */
+    public synchronized void probeGateways() {
+        if (clock.getMicros() < nextProbeMicros) {
+            return;
+        }
+        nextProbeMicros = clock.getMicros() + GatewayMonitor.PROBE_INTERVAL_MICROS;
+        for (int gatewayId : table.getGatewayIds()) {
+            if (gatewayId != nodeId
+                    && !table.getLeases(gatewayId).isEmpty()
+                    && monitor.startProbe(gatewayId, table.getVersion(gatewayId))) {
+                transport.send(gatewayId, Channel.PIN, encodeHeader(PROBE, 0));
+            }
+        }
+    }
+
+    @Override
+    public synchronized void onMessage(int senderNodeId, ByteBuffer message) {
+        byte type = message.get();
+        long leaseId = message.getLong();
+        switch (type) {
+            case CONFIRMATION_REQUEST -> {
+                table.mergeChanges(senderNodeId, message);
+                applyLeases();
+                table.getLeases(senderNodeId).stream()
+                        .filter(lease -> lease.id() == leaseId)
+                        .forEach(lease -> answerRequest(senderNodeId, lease));
+            }
+            case CONFIRMATION ->
+                recordAnswer(
+                        senderNodeId,
+                        leaseId,
+                        BitSet.valueOf(Fields.getBytes(message)),
+                        BitSet.valueOf(Fields.getBytes(message)));
+            case PROBE -> transport.send(senderNodeId, Channel.PIN, encodeHeader(PROBE_REPLY, 0));
+            case PROBE_REPLY -> {
+                monitor.recordReply(senderNodeId);
+                applyLeases();
+            }
+            default -> throw new IllegalArgumentException("unknown pin messageType=" + type);
+        }
+    }
+
+    @Override
+    public synchronized void onDisconnected(int peerId) {
+        if (unheardPeerIds.remove(peerId)) {
+            applyLeases();
+        }
+    }
+
+    @Override
+    public synchronized void onRefused(int peerId) {
+        monitor.recordRefusal(peerId);
+        applyLeases();
+    }
+
+    private void answerRequest(int gatewayId, SnapshotLease lease) {
+        BitSet pinnedIds = new BitSet();
+        BitSet refusedIds = new BitSet();
+        replicas.forEach((sourceId, replica) -> {
+            replica.pinAppliedTimestamps();
+            ReplicaPins.Hold hold = replica.holds.get(lease.timestampMicros());
+            pinnedIds.set(sourceId, hold != null && hold.pin != null);
+            refusedIds.set(sourceId, hold == null || lease.timestampMicros() < replica.store.getHorizon());
+        });
+        if (gatewayId == nodeId) {
+            recordAnswer(nodeId, lease.id(), pinnedIds, refusedIds);
+            return;
+        }
+        ByteBuffer answer = ByteBuffer.allocate(2 * Integer.BYTES + (pinnedIds.size() + refusedIds.size()) / Byte.SIZE);
+        Fields.putBytes(answer, pinnedIds.toByteArray());
+        Fields.putBytes(answer, refusedIds.toByteArray());
+        transport.send(gatewayId, Channel.PIN, encodeHeader(CONFIRMATION, lease.id()), answer.flip());
+    }
+
+    private void recordAnswer(int replicaNodeId, long leaseId, BitSet pinnedIds, BitSet refusedIds) {
+        LeaseConfirmation confirmation = confirmations.get(leaseId);
+        if (confirmation != null) {
+            confirmation.recordAnswer(replicaNodeId, pinnedIds, refusedIds);
+            if (replicaNodeId != nodeId) {
+                answerRequest(nodeId, confirmation.lease);
+            }
+        }
+    }
+
+    private static ByteBuffer encodeHeader(byte type, long leaseId) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(type).putLong(leaseId).flip();
+    }
+
+    private List<Integer> listRunningGatewayIds() {
+        return table.getGatewayIds().stream()
+                .filter(gatewayId -> !monitor.hasEnded(gatewayId, table.getVersion(gatewayId)))
+                .toList();
+    }
+
+    private void applyLeases() {
+        List<SnapshotLease> all = listRunningGatewayIds().stream()
+                .flatMap(gatewayId -> table.getLeases(gatewayId).stream())
+                .toList();
+        revokedTimestamps.removeIf(revoked -> all.stream().noneMatch(lease -> lease.timestampMicros() == revoked));
+        leases = all.stream()
+                .filter(lease -> !revokedTimestamps.contains(lease.timestampMicros()))
+                .toList();
+        replicas.forEach(this::applyLeases);
+        if (unheardPeerIds.isEmpty()) {
+            durableTimestamps = leases.stream()
+                    .filter(SnapshotLease::isDurable)
+                    .mapToLong(SnapshotLease::timestampMicros)
+                    .distinct()
+                    .sorted()
+                    .toArray();
+        }
+    }
+
+    private void applyLeases(int sourceId, ReplicaPins replica) {
+        Map<Long, Boolean> isDurableByTimestamp = new HashMap<>();
+        for (SnapshotLease lease : leases) {
+            if (lease.sourceIds().get(sourceId)) {
+                isDurableByTimestamp.merge(lease.timestampMicros(), lease.isDurable(), Boolean::logicalOr);
+            }
+        }
+        replica.setTimestamps(isDurableByTimestamp, clock.getMicros());
+        replica.pinAppliedTimestamps();
+    }
+
+    private synchronized PinResult pinBelowHorizon(int sourceId, long timestampMicros) {
+        ReplicaPins replica = replicas.get(sourceId);
+        ReplicaPins.Hold hold = replica == null ? null : replica.holds.get(timestampMicros);
+        if (replica == null) {
+            return PinResult.Refusal.UNAVAILABLE;
+        }
+        if (hold != null && hold.pin != null) {
+            return hold.pin.addReader();
+        }
+        if (hold == null || !hold.isDurable) {
+            if (revokedTimestamps.contains(timestampMicros)) {
+                return PinResult.Refusal.REVOKED;
+            }
+            return unheardPeerIds.isEmpty() ? PinResult.Refusal.DISCARDED : PinResult.Refusal.UNAVAILABLE;
+        }
+        PinResult.Refusal refusal = hold.refusal;
+        if (refusal == null || refusal == PinResult.Refusal.UNAVAILABLE) {
+            hold.refusal = PinResult.Refusal.RESTORING;
+            restoreExecutor.execute(() -> openCheckpoint(sourceId, timestampMicros, replica, hold));
+        }
+        return refusal == null ? PinResult.Refusal.RESTORING : refusal;
+    }
+
+    private void openCheckpoint(int sourceId, long timestampMicros, ReplicaPins replica, ReplicaPins.Hold hold) {
+        SnapshotPin pin = null;
+        PinResult.Refusal refusal = PinResult.Refusal.DISCARDED;
+        try {
+            pin = storage.pinCheckpoint(sourceId, timestampMicros);
+        } catch (IOException | LivemirrorException e) {
+            LOGGER.warn(
+                    "Cannot open a checkpoint of sourceId={} at timestamp={}: {}",
+                    sourceId,
+                    timestampMicros,
+                    e.toString());
+            refusal = PinResult.Refusal.UNAVAILABLE;
+        }
+        synchronized (this) {
+            if (pin == null) {
+                hold.refusal = refusal;
+            } else if (hold.equals(replica.holds.get(timestampMicros))) {
+                hold.pin = new ReplicaPins.SharedPin(pin);
+            } else {
+                pin.close();
+            }
+        }
+    }
+}
