@@ -1,8 +1,6 @@
 package io.livemirror.session;
 
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
-import java.util.concurrent.atomic.AtomicLong;
+import io.livemirror.execution.memory.MemoryReservation;
 
 /**
  * Accounts for the heap that one session's messages, syntax trees and parameters take, so that no client can exhaust the
@@ -16,22 +14,20 @@ public final class SessionMemory {
     private static final int PLANNING_BYTES_PER_TOKEN = 128;
     private static final int SYNTAX_TREE_BYTES_PER_TOKEN = 48;
 
-    /** The bytes that all sessions of a node have reserved beyond their allowances. */
-    record Pool(long limitBytes, AtomicLong reservedBytes) {
-        Pool(long limitBytes) {
-            this(limitBytes, new AtomicLong());
-        }
-    }
-
     final SessionBudget budget;
 
-    private final Pool pool;
+    /** The bytes beyond the allowance. */
+    private final MemoryReservation pooledMemory;
+    /** Planning is brief, so it uses the larger budget of queries. */
+    private final MemoryReservation planningMemory;
+
     private long reservedBytes;
     private long requestBytes;
 
-    SessionMemory(Pool pool, SessionBudget budget) {
-        this.budget = budget;
-        this.pool = pool;
+    SessionMemory(SqlService service, SessionActivity activity) {
+        budget = new SessionBudget(service, activity);
+        pooledMemory = service.memoryPool.createReservation();
+        planningMemory = service.environment.gateway().getMemoryPool().createReservation();
     }
 
     /** Reserves a message and its decoded copy until {@link #finishRequest}. */
@@ -43,6 +39,7 @@ public final class SessionMemory {
 
     public void finishRequest() {
         budget.finishRequest();
+        planningMemory.close();
         releaseBytes(requestBytes);
         requestBytes = 0;
     }
@@ -50,7 +47,8 @@ public final class SessionMemory {
     /** Reserves what parsing and planning {@code sql} needs, until {@link #finishRequest}. */
     void reservePlanning(String sql) {
         if (sql.length() > SMALL_REQUEST_LENGTH) {
-            reserveForRequest(countTokens(sql) * PLANNING_BYTES_PER_TOKEN);
+            planningMemory.resize(
+                    countTokens(sql) * PLANNING_BYTES_PER_TOKEN + 4L * sql.length(), "planning the statement");
         }
     }
 
@@ -59,24 +57,14 @@ public final class SessionMemory {
     }
 
     void reserveBytes(long byteCount) {
-        long pooledBytes = getPooledBytes(reservedBytes + byteCount) - getPooledBytes(reservedBytes);
-        if (pooledBytes > 0 && pool.reservedBytes.addAndGet(pooledBytes) > pool.limitBytes) {
-            long freeBytes = pool.limitBytes - pool.reservedBytes.addAndGet(-pooledBytes);
-            throw new LivemirrorException(
-                    SqlState.OUT_OF_MEMORY,
-                    ("the statement needs %d bytes, and %d of this node's %d bytes for statements are free; shorten it,"
-                                    + " pass long lists as array parameters, or close prepared statements and cursors")
-                            .formatted(byteCount, Math.max(freeBytes, 0), pool.limitBytes));
-        }
+        pooledMemory.resize(
+                getPooledBytes(reservedBytes + byteCount),
+                "the statement (shorten it, pass long lists as array parameters, or close prepared statements and cursors)");
         reservedBytes += byteCount;
     }
 
     void releaseBytes(long byteCount) {
-        long pooledBytes = getPooledBytes(reservedBytes) - getPooledBytes(reservedBytes - byteCount);
-        if (pooledBytes > 0) {
-            pool.reservedBytes.addAndGet(-pooledBytes);
-        }
-        reservedBytes -= byteCount;
+        reserveBytes(-byteCount);
     }
 
     private void reserveForRequest(long byteCount) {

@@ -38,7 +38,7 @@ final class SessionState {
         this.activity = activity;
         this.receiver = receiver;
         this.sessionRoleId = role.id();
-        this.memory = new SessionMemory(service.memoryPool, new SessionBudget(service, activity));
+        this.memory = new SessionMemory(service, activity);
         this.objects = new SessionObjects(memory);
         this.transaction = new Transaction(service, settings, objects, this::sendWarning);
         role.settings().forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));

@@ -4,9 +4,9 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.memory.HeapShare;
 import io.livemirror.definition.ddl.SourceStatements;
 import io.livemirror.definition.relation.MetadataCache;
+import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.sql.planner.CachingQueryPlanner;
 import io.livemirror.sql.planner.QueryPlanner;
 import io.livemirror.system.ClusterStatistics;
@@ -31,7 +31,8 @@ public final class SqlService implements AutoCloseable {
     final SqlEnvironment environment;
     final QueryPlanner planner = new CachingQueryPlanner();
     final MetadataCache metadataCache = new MetadataCache();
-    final SessionMemory.Pool memoryPool = new SessionMemory.Pool(HeapShare.SQL_SESSIONS.getBytes());
+    /** The part of the budget of queries that messages, prepared statements and portals may hold. */
+    final MemoryPool memoryPool;
     /** When the cores that {@link SessionBudget}s share will have paid for the CPU time used so far. */
     final AtomicLong sharedCoresFreeNanos = new AtomicLong(System.nanoTime());
 
@@ -48,6 +49,8 @@ public final class SqlService implements AutoCloseable {
 
     public SqlService(SqlEnvironment environment) {
         this.environment = environment;
+        MemoryPool queryMemory = environment.gateway().getMemoryPool();
+        memoryPool = queryMemory.createChild(queryMemory.getLimitBytes() * 3 / 10);
         registry = new SessionRegistry(environment.transport().getLocalNodeId(), environment.clock());
 
         NodeReporter reporter = new NodeReporter(environment, registry);

@@ -88,7 +88,9 @@ public final class SystemTables {
         NodeHealth health = report == null ? null : report.health();
         VirtualRow row = new VirtualRow()
                 .setValue("node_id", node.id())
-                .setValue("state", health == null ? "down" : node.draining() ? "draining" : "up")
+                .setValue(
+                        "state",
+                        health == null ? "down" : node.gatewayOnly() ? "gateway" : node.draining() ? "draining" : "up")
                 .setValue("host", node.host())
                 .setValue("sql_port", node.sqlPort())
                 .setValue("ingest_port", node.ingestPort())

@@ -136,7 +136,7 @@ public final class NodeRegistration implements AutoCloseable {
         NodeDisk disk = hasRegisteredDisk(catalog)
                 ? catalog.identity().disks().getOrDefault(nodeId, new NodeDisk(identity.diskId(), 0))
                 : new NodeDisk(identity.diskId(), catalog.nextId());
-        editor.putNode(identity.node().withDraining(previous != null && previous.draining()));
+        editor.putNode(identity.node().withDraining(previous != null && previous.wasDrainedByOperator()));
         editor.updateIdentity(current -> current.withDisk(nodeId, disk).withStoreLocation(identity.storeLocation()));
     }
 

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.dataformat.smile.SmileFactory;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.executor.Fragment;
@@ -140,6 +141,8 @@ final class FragmentCodec {
         UUID digest = computeDigest(content);
         Header header = cachedHeaders.get(digest);
         if (header == null) {
+            // The plan, and each operator's compiled form of it.
+            ThreadBudget.holdBytes(3L * content.length);
             header = decodeValue(content, new TypeReference<Header>() {});
             cacheHeader(cachedHeaders, digest, header, content);
         }

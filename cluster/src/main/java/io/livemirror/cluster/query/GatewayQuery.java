@@ -93,7 +93,8 @@ final class GatewayQuery {
 
     private @Nullable PlanStatistics executeQuery() {
         task.throwIfCancelled();
-        ThreadBudget.holdBytes(PlanNodes.estimateRetainedBytes(request.plan()));
+        // The plan also exists folded, and encoded for other nodes.
+        ThreadBudget.holdBytes(3 * PlanNodes.estimateRetainedBytes(request.plan()));
         PlanNodes.visitNodes(request.plan(), node -> {
             gatherCount += node instanceof Gather ? 1 : 0;
         });

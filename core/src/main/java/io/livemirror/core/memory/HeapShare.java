@@ -5,7 +5,8 @@ package io.livemirror.core.memory;
  * headroom, so the heap holds all of them at their bounds at once.
  */
 public enum HeapShare {
-    QUERIES(35),
+    /** Sessions, planning, operators and results. */
+    QUERIES(41),
     /** The last, incomplete block of each column of a write buffer. */
     WRITE_BUFFERS(18),
     INDEX_SORTS(10),
@@ -15,7 +16,7 @@ public enum HeapShare {
     LOG_HEADERS(6),
     /** Batches that wait for the log, and large ones while they are validated or replayed. */
     INGEST(8),
-    SQL_SESSIONS(6),
+
     PLAN_CACHE(2),
     /** Unused arrays that are kept for new history. */
     HISTORY_ARRAY_POOL(1);

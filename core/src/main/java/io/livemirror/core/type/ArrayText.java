@@ -1,5 +1,6 @@
 package io.livemirror.core.type;
 
+import io.livemirror.core.thread.ThreadBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +67,8 @@ final class ArrayText {
             } else {
                 requireSyntax(elementDepth < 0 || elementDepth == depth);
                 elementDepth = depth;
+                // Each element is a string, and then also a value.
+                ThreadBudget.reserveForObjects(2L * elements.size());
                 elements.add(readElement());
             }
         }

@@ -70,6 +70,8 @@ public final class Values {
     }
 
     public static Object fromBytes(DataType type, byte[] data, int start, int length) {
+        // The value as UTF-16, and a result of its size that a function builds from it.
+        ThreadBudget.reserveForVector(length, 4);
         return switch (type.kind()) {
             case NUMERIC -> Numeric.fromBytes(data, start, length);
             case INTERVAL -> Interval.fromBytes(data, start, length);
@@ -158,6 +160,20 @@ public final class Values {
         return new BytesVector(data.toByteArray(), starts, lengths, nulls);
     }
 
+    /** Replaces an array or a jsonb value by its byte form, which is far smaller, for {@link #createVector}. */
+    public static @Nullable Object compactValue(@Nullable Object value) {
+        return value instanceof List || value instanceof JsonValue ? toBytes(value) : value;
+    }
+
+    /** Returns about the length of a result of {@link #compactValue}, or 0 for a type whose values are short. */
+    public static long estimateLength(@Nullable Object value) {
+        return switch (value) {
+            case String text -> text.length();
+            case byte[] bytes -> bytes.length;
+            case null, default -> 0;
+        };
+    }
+
     /** Fails if computed values of {@code byteCount} exceed the limit of a batch or the free query memory. */
     public static void checkByteCount(long byteCount) {
         if (byteCount > MAX_BYTES) {
@@ -210,6 +226,7 @@ public final class Values {
     private static List<@Nullable Object> decodeArray(DataType elementType, ByteBuffer input) {
         List<@Nullable Object> elements = new ArrayList<>();
         while (input.hasRemaining()) {
+            ThreadBudget.reserveForObjects(elements.size());
             int length = input.getInt();
             if (length == ShapedArray.MARKER) {
                 List<ShapedArray.Dimension> dimensions = ShapedArray.decodeDimensions(input, input.getInt());

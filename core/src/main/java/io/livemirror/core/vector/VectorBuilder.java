@@ -2,6 +2,7 @@ package io.livemirror.core.vector;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.PhysicalType;
@@ -207,6 +208,8 @@ public final class VectorBuilder {
 
     private void reserveData(long byteCount) {
         if (byteCount > data.length - dataLength) {
+            // The owner reserves what the builder retains, but only after an append.
+            ThreadBudget.reserveForVector(byteCount, 1);
             data = Arrays.copyOf(data, computeCapacity(data.length, dataLength + byteCount));
         }
     }

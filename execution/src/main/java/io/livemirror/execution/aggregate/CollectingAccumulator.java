@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
@@ -60,11 +61,15 @@ final class CollectingAccumulator implements Accumulator {
     @Override
     public ColumnVector computeResults(int firstGroupId, int count) {
         Batch allRows = rows.build();
+        long byteCount = 0;
         @Nullable Object[] results = new Object[count];
         for (int index = 0; index < count; index++) {
             int[] rowIndexes = listRows(firstGroupId + index, allRows);
             if (rowIndexes.length > 0) {
-                results[index] = resultFunction.apply(allRows.select(rowIndexes, rowIndexes.length));
+                results[index] =
+                        Values.compactValue(resultFunction.apply(allRows.select(rowIndexes, rowIndexes.length)));
+                byteCount += Values.estimateLength(results[index]);
+                Values.checkByteCount(byteCount);
             }
         }
         return Values.createVector(resultType, results, count);
@@ -77,6 +82,8 @@ final class CollectingAccumulator implements Accumulator {
             rowIndexes[index] = rowIndex;
             rowIndex = previousRows[rowIndex];
         }
+        // The sort boxes the indexes.
+        ThreadBudget.reserveForVector((long) Integer.BYTES * rowIndexes.length, sortKeys.isEmpty() ? 1 : 10);
         return sortKeys.isEmpty()
                 ? rowIndexes
                 : Arrays.stream(rowIndexes)
@@ -87,6 +94,7 @@ final class CollectingAccumulator implements Accumulator {
     }
 
     private int compareRows(Batch allRows, int left, int right) {
+        ThreadBudget.checkCancellation();
         for (SortKey key : sortKeys) {
             ColumnVector vector = allRows.columns()[key.column()];
             boolean isLeftNull = vector.isNull(left);

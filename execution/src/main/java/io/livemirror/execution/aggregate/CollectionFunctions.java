@@ -2,8 +2,10 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.JsonParser;
+import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The aggregates that concatenate the rows of a group into a string, an array or a JSON value. */
 final class CollectionFunctions {
+    private static final int PART_OVERHEAD_BYTES = 16;
+
     private CollectionFunctions() {}
 
     static Function<Batch, @Nullable Object> createResultFunction(
@@ -51,17 +55,25 @@ final class CollectionFunctions {
     }
 
     private static List<@Nullable Object> listValues(DataType type, ColumnVector vector, int rowCount) {
+        ThreadBudget.reserveForObjects(rowCount);
         List<@Nullable Object> values = new ArrayList<>(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            values.add(Values.readNullable(type, vector, rowIndex));
+            Object value = Values.readNullable(type, vector, rowIndex);
+            values.add(value instanceof JsonValue ? Values.compactValue(value) : value);
         }
         return values;
     }
 
     private static String joinElements(DataType type, Batch rows, ZoneId zone) {
         StringJoiner array = new StringJoiner(type.kind() == TypeKind.ARRAY ? ", \n " : ", ", "[", "]");
-        for (Object value : listValues(type, rows.columns()[0], rows.rowCount())) {
-            array.add(JsonConstructors.formatJson(type, value, zone));
+        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+            ColumnVector values = rows.columns()[0];
+            // A stored jsonb value is its own text.
+            array.add(
+                    type.kind() == TypeKind.JSONB && !values.isNull(rowIndex)
+                            ? (String) Values.read(DataType.TEXT, values, rowIndex)
+                            : JsonConstructors.formatJson(type, Values.readNullable(type, values, rowIndex), zone));
+            reserveText(array, rowIndex);
         }
         return array.toString();
     }
@@ -76,8 +88,13 @@ final class CollectionFunctions {
             Object value = Values.readNullable(types.get(1), rows.columns()[1], rowIndex);
             object.add(JsonConstructors.formatKey(types.get(0), key, zone) + " : "
                     + JsonConstructors.formatJson(types.get(1), value, zone));
+            reserveText(object, rowIndex);
         }
         return object.toString();
+    }
+
+    private static void reserveText(StringJoiner text, int partCount) {
+        Values.checkByteCount(text.length() + (long) PART_OVERHEAD_BYTES * partCount);
     }
 
     private static Object finishJson(AggregateFunction function, String text) {

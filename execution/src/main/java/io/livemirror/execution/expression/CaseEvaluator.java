@@ -6,6 +6,7 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression.Case;
+import java.util.Arrays;
 import java.util.List;
 
 /** CASE. Each condition sees only the rows that no earlier one selected, and each result only its own rows. */
@@ -45,7 +46,9 @@ final class CaseEvaluator implements Evaluator {
             }
             if (selectedCount > 0) {
                 merger.addPart(
-                        results.get(branchIndex).evaluate(batch, selected, selectedCount), selected, selectedCount);
+                        results.get(branchIndex).evaluate(batch, selected, selectedCount),
+                        Arrays.copyOf(selected, selectedCount),
+                        selectedCount);
             }
             count -= selectedCount;
         }

@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ final class ConstantEvaluator implements Evaluator {
     public ColumnVector evaluate(Batch batch) {
         Literal current = valueSupplier.get();
         if (vector == null || batch.rowCount() > capacity || !current.equals(value)) {
+            ThreadBudget.holdBytes((long) Long.BYTES * Math.max(0, batch.rowCount() - capacity));
             value = current;
             capacity = batch.rowCount();
             vector = Literals.toVector(current, capacity);

@@ -30,9 +30,14 @@ import java.util.Objects;
 
 /** Turns expressions into trees of vectorized evaluators. */
 public final class ExpressionCompiler {
+    /** Each of these keeps a vector of a whole batch. */
+    private static final int MAX_CACHED_LITERAL_COUNT = 64;
+
     private final EvaluationContext context;
     /** False inside an expression that is already evaluated once per dictionary entry. */
     private final boolean usesDictionaries;
+
+    private int literalCount;
 
     private ExpressionCompiler(EvaluationContext context, boolean usesDictionaries) {
         this.context = context;
@@ -54,7 +59,10 @@ public final class ExpressionCompiler {
         }
         return switch (expression) {
             case ColumnReference reference -> batch -> batch.columns()[reference.index()];
-            case Literal literal -> new ConstantEvaluator(() -> literal);
+            case Literal literal ->
+                ++literalCount <= MAX_CACHED_LITERAL_COUNT
+                        ? new ConstantEvaluator(() -> literal)
+                        : batch -> Literals.toVector(literal, batch.rowCount());
             case Parameter parameter -> new ConstantEvaluator(() -> (Literal) ConstantFolder.fold(parameter, context));
             case OuterReference reference -> new ConstantEvaluator(() -> context.getOuterValue(reference.id()));
             case Call call -> compileCall(call);

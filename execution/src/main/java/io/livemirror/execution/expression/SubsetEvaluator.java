@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ final class SubsetEvaluator {
     }
 
     private Batch selectRows(Batch batch, int[] rowIndexes, int count) {
+        ThreadBudget.checkCancellation();
         ColumnVector[] columns = new ColumnVector[columnIndexes.length];
         for (int index = 0; index < columns.length; index++) {
             ColumnVector column = batch.columns()[columnIndexes[index]];

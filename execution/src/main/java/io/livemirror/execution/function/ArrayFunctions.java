@@ -1,5 +1,6 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ShapedArray;
 import io.livemirror.core.type.TextFormat;
@@ -169,6 +170,7 @@ final class ArrayFunctions {
     }
 
     private static boolean isSameElement(Arguments row, @Nullable Object left, @Nullable Object right) {
+        ThreadBudget.checkCancellation();
         DataType elementType = row.getType(0).getElementType();
         ExpressionResolver.checkComparable(elementType);
         return (left == null || right == null)
@@ -228,6 +230,7 @@ final class ArrayFunctions {
         if (!(row.findValue(0) instanceof String text)) {
             return null;
         }
+        ThreadBudget.reserveForObjects(row.findValue(1) == null ? text.length() : 0);
         List<String> parts = text.isEmpty() || row.findValue(1) == null
                 ? text.codePoints().mapToObj(Character::toString).toList()
                 : TextFunctions.splitText(text, row.getString(1));

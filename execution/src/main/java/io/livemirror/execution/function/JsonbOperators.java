@@ -2,6 +2,7 @@ package io.livemirror.execution.function;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.JsonValue.JsonArray;
 import io.livemirror.core.type.JsonValue.JsonNull;
@@ -82,6 +83,7 @@ final class JsonbOperators {
     }
 
     private static boolean containsValue(@Nullable JsonValue container, JsonValue part) {
+        ThreadBudget.checkCancellation();
         return switch (part) {
             case JsonObject(Map<String, JsonValue> members) ->
                 container instanceof JsonObject object

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Utf8;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -19,6 +20,9 @@ import java.util.List;
 /** A compiled LIKE pattern that matches UTF-8 bytes, in time proportional to the text times the pattern at worst. */
 final class LikeMatcher {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    /** A search tries a segment at each index, so its time is the product of their lengths. */
+    private static final int MIN_CHECKED_SEGMENT_LENGTH = 64;
+
     private static final long LOW_BITS = 0x0101_0101_0101_0101L;
     private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
     /** Stands for {@code _} in a segment. Text never contains it. */
@@ -45,6 +49,7 @@ final class LikeMatcher {
             } else if (value == '_') {
                 segment.write(ANY_CHARACTER);
             } else if (value == '%') {
+                ThreadBudget.reserveForObjects(parts.size());
                 parts.add(segment.toByteArray());
                 segment.reset();
             }
@@ -165,6 +170,9 @@ final class LikeMatcher {
 
     /** Returns the end of the segment's match at {@code start}, or -1. */
     private int matchSegment(byte[] segment, byte[] data, int start, int end) {
+        if (segment.length >= MIN_CHECKED_SEGMENT_LENGTH) {
+            ThreadBudget.checkCancellation();
+        }
         int index = start;
         for (byte expected : segment) {
             if (index >= end || (expected != ANY_CHARACTER && expected != foldCase(data[index]))) {

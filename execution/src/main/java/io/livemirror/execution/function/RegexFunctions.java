@@ -2,6 +2,7 @@ package io.livemirror.execution.function;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Values;
 import io.livemirror.execution.function.regex.CharacterRules;
 import io.livemirror.execution.function.regex.Regex;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The regular expression operators and functions, and SIMILAR TO. */
 final class RegexFunctions {
     private static final int MAX_CACHED_PATTERNS = 256;
+    private static final int MAX_CACHED_LENGTH = 1 << 15;
+    private static final AtomicInteger CACHED_LENGTH = new AtomicInteger();
     private static final int ALL_MATCHES = Integer.MAX_VALUE;
     private static final Map<List<Object>, Regex> PATTERNS = new ConcurrentHashMap<>();
 
@@ -116,10 +120,21 @@ final class RegexFunctions {
 
     private static Regex compilePattern(Arguments row, String pattern, String flags) {
         CharacterRules rules = CharacterRules.fromType(row.getType(0));
-        if (PATTERNS.size() > MAX_CACHED_PATTERNS) {
-            PATTERNS.clear();
+        List<Object> key = List.of(pattern, flags, rules);
+        Regex regex = PATTERNS.get(key);
+        if (regex == null) {
+            ThreadBudget.reserveForObjects(pattern.length());
+            regex = new Regex(pattern, flags, rules);
+            if (pattern.length() <= MAX_CACHED_LENGTH) {
+                if (CACHED_LENGTH.addAndGet(pattern.length()) > MAX_CACHED_LENGTH
+                        || PATTERNS.size() > MAX_CACHED_PATTERNS) {
+                    PATTERNS.clear();
+                    CACHED_LENGTH.set(pattern.length());
+                }
+                PATTERNS.put(key, regex);
+            }
         }
-        return PATTERNS.computeIfAbsent(List.of(pattern, flags, rules), _ -> new Regex(pattern, flags, rules));
+        return regex;
     }
 
     private static Regex compileGlobal(Arguments row, int flagsIndex) {

@@ -26,14 +26,14 @@ public final class RowKernels {
             Arguments arguments = new Arguments(call, context);
             return (vectors, rowCount) -> {
                 @Nullable Object[] results = new Object[rowCount];
-                long characterCount = 0;
+                long byteCount = 0;
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                     // One call, such as a regular expression match, can take a second.
                     ThreadBudget.checkCancellation();
                     if (arguments.loadRow(vectors, rowIndex) || !strict) {
-                        results[rowIndex] = function.apply(arguments);
-                        characterCount += results[rowIndex] instanceof String text ? text.length() : 0;
-                        Values.checkByteCount(characterCount);
+                        results[rowIndex] = Values.compactValue(function.apply(arguments));
+                        byteCount += Values.estimateLength(results[rowIndex]);
+                        Values.checkByteCount(byteCount);
                     }
                 }
                 return Values.createVector(call.type(), results, rowCount);

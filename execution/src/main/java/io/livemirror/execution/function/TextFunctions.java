@@ -2,6 +2,7 @@ package io.livemirror.execution.function;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.TypeModifiers;
@@ -18,11 +19,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.StringJoiner;
 
 /** String functions. Positions count code points. */
 final class TextFunctions {
+    private static final int MAX_UNCHECKED_LENGTH = 64;
+
     private TextFunctions() {}
 
     static void register(FunctionRegistry registry) {
@@ -88,7 +90,7 @@ final class TextFunctions {
         registry.addKernel("hashtext(text) int4", (_, _) -> RowKernels.fromSliceFunction(TextHash::hashText));
         for (String name : List.of("position", "strpos")) {
             registry.addFunction(name + "(text, text) int4", row -> {
-                int index = row.getString(0).indexOf(row.getString(1));
+                int index = findText(row.getString(0), row.getString(1), 0);
                 return index < 0 ? 0L : row.getString(0).codePointCount(0, index) + 1L;
             });
         }
@@ -225,10 +227,13 @@ final class TextFunctions {
     }
 
     private static String joinArguments(Arguments row, String separator, int firstIndex) {
-        return IntStream.range(firstIndex, row.getCount())
-                .filter(index -> row.findValue(index) != null)
-                .mapToObj(row::formatValue)
-                .collect(Collectors.joining(separator));
+        StringJoiner text = new StringJoiner(separator);
+        for (int index = firstIndex; index < row.getCount(); index++) {
+            if (row.findValue(index) != null) {
+                Values.checkByteCount(text.add(row.formatValue(index)).length());
+            }
+        }
+        return text.toString();
     }
 
     private static String repeatText(String text, long count) {
@@ -240,10 +245,32 @@ final class TextFunctions {
         if (target.isEmpty()) {
             return text;
         }
-        if (replacement.length() > target.length()) {
-            Values.checkByteCount((long) splitText(text, target).size() * replacement.length());
+        StringBuilder result = new StringBuilder();
+        int start = 0;
+        for (int end = findText(text, target, 0); end >= 0; end = findText(text, target, start)) {
+            Values.checkByteCount(
+                    result.append(text, start, end).append(replacement).length());
+            start = end + target.length();
         }
-        return text.replace(target, replacement);
+        return start == 0 ? text : result.append(text, start, text.length()).toString();
+    }
+
+    /** Like {@link String#indexOf}, whose time is the product of the lengths, but it can be cancelled. */
+    private static int findText(String text, String target, int start) {
+        String prefix = target.substring(0, Math.min(target.length(), MAX_UNCHECKED_LENGTH));
+        int index = text.indexOf(prefix, start);
+        while (index >= 0 && !text.startsWith(target, index)) {
+            ThreadBudget.checkCancellation();
+            index = text.indexOf(prefix, index + 1);
+        }
+        return index;
+    }
+
+    private static int findCharacter(String characters, int character) {
+        if (characters.length() > MAX_UNCHECKED_LENGTH) {
+            ThreadBudget.checkCancellation();
+        }
+        return characters.indexOf(character);
     }
 
     private static String padText(Arguments row, boolean padsLeft) {
@@ -261,10 +288,10 @@ final class TextFunctions {
         String characters = row.getString(1, " ");
         int start = 0;
         int end = text.length();
-        while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+        while (trimsStart && start < end && findCharacter(characters, text.codePointAt(start)) >= 0) {
             start = text.offsetByCodePoints(start, 1);
         }
-        while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (trimsEnd && start < end && findCharacter(characters, text.codePointBefore(end)) >= 0) {
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(start, end);
@@ -274,7 +301,7 @@ final class TextFunctions {
         StringBuilder result = new StringBuilder();
         int[] replacements = to.codePoints().toArray();
         text.codePoints().forEach(character -> {
-            int index = from.indexOf(character);
+            int index = findCharacter(from, character);
             int position = index < 0 ? -1 : from.codePointCount(0, index);
             if (position < replacements.length) {
                 result.appendCodePoint(position < 0 ? character : replacements[position]);
@@ -286,9 +313,10 @@ final class TextFunctions {
     static List<String> splitText(String text, String separator) {
         List<String> parts = new ArrayList<>();
         int start = 0;
-        for (int end = separator.isEmpty() ? -1 : text.indexOf(separator);
+        for (int end = separator.isEmpty() ? -1 : findText(text, separator, 0);
                 end >= 0;
-                end = text.indexOf(separator, start)) {
+                end = findText(text, separator, start)) {
+            ThreadBudget.reserveForObjects(parts.size());
             parts.add(text.substring(start, end));
             start = end + separator.length();
         }

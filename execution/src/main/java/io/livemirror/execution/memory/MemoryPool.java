@@ -56,10 +56,16 @@ public final class MemoryPool {
         return reservedBytes.get();
     }
 
-    /** Reserves {@code byteCount} if this pool and its ancestors then stay within {@code limitFraction} of their limits. */
-    boolean tryReserve(long byteCount, double limitFraction) {
-        long reserved = reservedBytes.addAndGet(byteCount);
-        if (reserved > limitBytes * limitFraction || (parent != null && !parent.tryReserve(byteCount, limitFraction))) {
+    /** Reserves {@code byteCount} if each pool then stays within {@code limitFraction} of its limit, and the node's within both. */
+    boolean tryReserve(long byteCount, double limitFraction, double nodeLimitFraction) {
+        double maxBytes = limitBytes * (parent == null ? Math.min(limitFraction, nodeLimitFraction) : limitFraction);
+        // A refused request must never be counted, even briefly, or it would make small ones fail too.
+        if (reservedBytes.getAndUpdate(reserved -> reserved + byteCount > maxBytes ? reserved : reserved + byteCount)
+                        + byteCount
+                > maxBytes) {
+            return false;
+        }
+        if (parent != null && !parent.tryReserve(byteCount, limitFraction, nodeLimitFraction)) {
             reservedBytes.addAndGet(-byteCount);
             return false;
         }
@@ -75,6 +81,6 @@ public final class MemoryPool {
 
     String describeUsage() {
         String usage = "reserved_bytes=%d of limit_bytes=%d".formatted(getReservedBytes(), limitBytes);
-        return parent == null ? usage + " on the node" : usage + " for the query, " + parent.describeUsage();
+        return parent == null ? usage + " on the node" : usage + " in its share, " + parent.describeUsage();
     }
 }

@@ -10,6 +10,11 @@ public final class MemoryReservation implements AutoCloseable {
     /** Operators that can spill do so at this share of a limit, which leaves the rest to those that cannot. */
     private static final double SPILL_FRACTION = 0.7;
 
+    /** Larger reservations stop at this share of the node's budget, so that cheap queries still run. */
+    private static final double LARGE_RESERVATION_FRACTION = 0.9;
+
+    private static final long MAX_SMALL_BYTES = 1 << 20;
+
     private final MemoryPool pool;
     private final List<NativeBuffer> nativeBuffers = new ArrayList<>(0);
     private long reservedBytes;
@@ -57,7 +62,11 @@ public final class MemoryReservation implements AutoCloseable {
     private boolean resizeWithin(long byteCount, double limitFraction) {
         if (byteCount < reservedBytes) {
             pool.release(reservedBytes - byteCount);
-        } else if (byteCount > reservedBytes && !pool.tryReserve(byteCount - reservedBytes, limitFraction)) {
+        } else if (byteCount > reservedBytes
+                && !pool.tryReserve(
+                        byteCount - reservedBytes,
+                        limitFraction,
+                        byteCount > MAX_SMALL_BYTES ? LARGE_RESERVATION_FRACTION : 1)) {
             return false;
         }
         reservedBytes = byteCount;

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +57,15 @@ class QueryQuotaTest {
             assertFails(() -> file.appendBatch(BATCH), SqlState.DISK_FULL);
             assertThat(disk.hasRoomFor(DiskSpace.Use.CHANGES)).isTrue();
         }
+    }
+
+    @Test
+    void keepsTheLastOfTheBudgetForSmallReservations() {
+        MemoryPool node = new MemoryPool(100 << 20);
+        node.createReservation().resize(89 << 20, "a scan");
+        assertFails(() -> node.createReservation().resize(2 << 20, "another scan"), SqlState.OUT_OF_MEMORY);
+        IntStream.range(0, 11).forEach(_ -> node.createReservation().resize(1 << 20, "a probe"));
+        assertThat(node.getReservedBytes()).isEqualTo(node.getLimitBytes());
     }
 
     @Test

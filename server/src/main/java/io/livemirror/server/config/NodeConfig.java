@@ -106,6 +106,7 @@ public record NodeConfig(
                 spill_limit = "%dm"
                 query_threads = %d
                 zone = "%s"
+                gateway_only = %b
                 listen_host = "%s"
                 advertised_host = "%s"
                 sql_port = %d
@@ -122,6 +123,7 @@ public record NodeConfig(
                         spillLimitBytes >> 20,
                         queryThreadCount,
                         node.zone(),
+                        node.gatewayOnly(),
                         listenHost,
                         node.host(),
                         node.sqlPort(),
@@ -170,7 +172,8 @@ public record NodeConfig(
                 table.getInteger("http_port", 1, MAX_PORT, sqlPort + 2),
                 table.getInteger("peer_port", 1, MAX_PORT, sqlPort + 3),
                 table.getString("zone", ""),
-                false);
+                false,
+                table.getBoolean("gateway_only", false));
         if (IntStream.of(sqlPort, node.ingestPort(), node.httpPort(), node.peerPort())
                         .distinct()
                         .count()

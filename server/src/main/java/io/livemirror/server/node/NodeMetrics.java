@@ -4,7 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.query.QueryGateway;
+import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.PinStatus;
@@ -38,7 +38,7 @@ final class NodeMetrics {
     private final CatalogService catalogs;
     private final SourceHost host;
     private final StorageEngine storage;
-    private final QueryGateway gateway;
+    private final QueryService gateway;
     private final SqlService sql;
     private final long memoryLimitBytes;
     private final List<Meter> sampledMeters = new ArrayList<>();
@@ -48,7 +48,7 @@ final class NodeMetrics {
             CatalogService catalogs,
             SourceHost host,
             StorageEngine storage,
-            QueryGateway gateway,
+            QueryService gateway,
             SqlService sql,
             long memoryLimitBytes) {
         this.catalogs = catalogs;
@@ -93,6 +93,12 @@ final class NodeMetrics {
         }
         addCounter("query.seconds", "Total duration of the finished queries", Tags.empty(), queries.getTotalSeconds());
         addGauge("running.queries", "Queries that this gateway is running", Tags.empty(), queries.getRunningCount());
+        addGauge(
+                "queued.queries",
+                "Queries of this gateway that wait for admission",
+                Tags.empty(),
+                gateway.getQueuedQueryCount());
+        addGauge("spill.bytes", "Size of the spill files of queries", Tags.empty(), gateway.getSpilledBytes());
         addGauge("sessions", "Open SQL sessions", Tags.empty(), sql.getSessionCount());
         List<PinStatus> pins = gateway.listPins();
         addGauge("pins", "Snapshots that running queries retain", Tags.empty(), pins.size());

@@ -2,6 +2,7 @@ package io.livemirror.execution.function.regex;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.function.regex.RegexNode.Alternation;
 import io.livemirror.execution.function.regex.RegexNode.CharacterSet;
 import io.livemirror.execution.function.regex.RegexNode.Constraint;
@@ -20,12 +21,15 @@ import java.util.function.IntPredicate;
  */
 final class RegexSearch {
     private static final long MAX_STEPS = 100_000_000;
+    private static final long MAX_UNCHECKED_STEPS = 100_000;
     private static final int STEPS_PER_SET = 8;
 
     private final int[] text;
     private long stepCount;
 
     RegexSearch(String text) {
+        // The code points, here and in the caller, and the buffers of the streams that collect them.
+        ThreadBudget.reserveForVector(text.length(), 4 * Integer.BYTES);
         this.text = text.codePoints().toArray();
     }
 
@@ -57,6 +61,9 @@ final class RegexSearch {
     /** Returns the positions reached by matching {@code node} from any of {@code origins}, which is not modified. */
     private BitSet advancePositions(RegexNode node, BitSet origins, boolean isForward) {
         stepCount += STEPS_PER_SET + origins.length() / Long.SIZE + origins.cardinality();
+        if (stepCount > MAX_UNCHECKED_STEPS) {
+            ThreadBudget.checkCancellation();
+        }
         if (stepCount > MAX_STEPS) {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
