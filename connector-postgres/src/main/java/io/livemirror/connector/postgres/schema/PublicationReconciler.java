@@ -105,7 +105,7 @@ public final class PublicationReconciler {
     private boolean isMirroredPartition(PublishedTable table) {
         TableMapping previous = mappingsByOid.get(table.oid());
         return base.findTable(table.schemaName(), table.name()) != null
-                && (previous == null || previous.source().membership().equals(table.membership()));
+                && (previous == null ? input.mappings.isEmpty() : previous.source().membership().equals(table.membership()));
     }
 
     private boolean isRenamed(PublishedTable table) {
