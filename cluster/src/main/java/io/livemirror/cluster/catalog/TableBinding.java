@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param releasedColumnIds the mirrored columns whose default is not this source's value, although it does not fill them:
  *     mainly those that it has dropped. Queries do not see them.
  * @param problem why the source cannot load the table and what to do about it, or null
+ * @param published false if this is the last definition that the source published
  */
 public record TableBinding(
         String name,
         List<Column> columns,
         Set<Integer> keyColumnIds,
         Set<Integer> releasedColumnIds,
-        @Nullable String problem) {
+        @Nullable String problem,
+        boolean published) {
+    public static final TableBinding NONE = new TableBinding("", List.of(), Set.of(), Set.of(), null, false);
+
     /**
      * A column of the source.
      *
@@ -55,6 +59,10 @@ public record TableBinding(
     }
 
     public TableBinding withReleasedColumnIds(Set<Integer> columnIds) {
-        return new TableBinding(name, columns, keyColumnIds, columnIds, problem);
+        return new TableBinding(name, columns, keyColumnIds, columnIds, problem, published);
+    }
+
+    public TableBinding withProblem(String tableName, String message, boolean isPublished) {
+        return new TableBinding(tableName, columns, Set.of(), releasedColumnIds, message, isPublished);
     }
 }

@@ -1,18 +1,18 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,19 +21,36 @@ import java.util.Optional;
 final class BindingChecker {
     private BindingChecker() {}
 
-    /** {@code latest} was read after the snapshot was chosen, so it has every definition that the snapshot's rows need. */
-    static void checkScans(QueryRequest request, Catalog latest, QuerySnapshot snapshot) {
-        Catalog planned = request.catalog();
-        Catalog catalog = latest.version() > planned.version() ? latest : planned;
-        PlanNodes.visitNodes(request.plan(), node -> {
-            if (node instanceof TableScan scan
-                    && (planned.bindings().origins().containsKey(scan.table().id())
-                            || catalog.bindings()
-                                    .origins()
-                                    .containsKey(scan.table().id()))) {
-                checkScan(scan, catalog, snapshot);
+    /** Returns the oldest snapshot at which the rows of {@code sources} agree with the scanned tables' definitions. */
+    static long findMinTimestamp(QueryRequest request, List<SourceDefinition> sources) {
+        long minMicros = Long.MIN_VALUE;
+        for (TableScan scan : listScans(request)) {
+            Map<Integer, Long> validFromMicros =
+                    request.catalog().bindings().getOrigin(scan.table().id()).validFromMicros();
+            for (SourceDefinition source : sources) {
+                long micros = validFromMicros.getOrDefault(source.id(), TableOrigin.UNSEEN);
+                minMicros = micros == TableOrigin.UNSEEN ? minMicros : Math.max(minMicros, micros);
             }
-        });
+        }
+        return minMicros;
+    }
+
+    static void checkScans(QueryRequest request, QuerySnapshot snapshot) {
+        listScans(request).forEach(scan -> checkScan(scan, request.catalog(), snapshot));
+    }
+
+    private static List<TableScan> listScans(QueryRequest request) {
+        Map<Integer, TableOrigin> origins = request.catalog().bindings().origins();
+        List<TableScan> scans = new ArrayList<>();
+        if (!origins.isEmpty()) {
+            PlanNodes.visitNodes(request.plan(), node -> {
+                if (node instanceof TableScan scan
+                        && origins.containsKey(scan.table().id())) {
+                    scans.add(scan);
+                }
+            });
+        }
+        return scans;
     }
 
     private static void checkScan(TableScan scan, Catalog catalog, QuerySnapshot snapshot) {
@@ -44,7 +61,7 @@ final class BindingChecker {
                     SqlState.UNDEFINED_TABLE,
                     "relation \"%s\" does not exist until its staged source is activated".formatted(tableName));
         }
-        Map<String, Integer> columnIds = mapSourceNames(scan, catalog, origin);
+        Map<String, Integer> columnIds = mapSourceNames(scan, origin);
         IdentityHashMap<TableBinding, Optional<String>> problems = new IdentityHashMap<>();
         for (SourceDefinition source : snapshot.getSources()) {
             TableBinding binding = origin.findBinding(source.id());
@@ -68,24 +85,12 @@ final class BindingChecker {
     }
 
     /** Returns the ids of the scanned columns by their names on the sources. */
-    private static Map<String, Integer> mapSourceNames(TableScan scan, Catalog catalog, TableOrigin origin) {
-        TableDefinition table = catalog.tables().get(scan.table().id());
-        if (table == null) {
-            throw createChangedDefinition(scan);
-        }
+    private static Map<String, Integer> mapSourceNames(TableScan scan, TableOrigin origin) {
         Map<String, Integer> columnIds = new HashMap<>();
-        for (int columnId : scan.columnIds()) {
-            if (columnId == TableScan.SOURCE_COLUMN_ID) {
-                continue;
+        for (ColumnSchema column : scan.table().columns()) {
+            if (scan.columnIds().contains(column.id())) {
+                columnIds.put(origin.sourceColumnNames().getOrDefault(column.id(), column.name()), column.id());
             }
-            int index = table.schema().findColumnIndex(columnId);
-            ColumnSchema column = index < 0 ? null : table.schema().columns().get(index);
-            if (column == null
-                    || (HiddenColumns.isHidden(column)
-                            && !table.schema().keyColumnIds().contains(columnId))) {
-                throw createChangedDefinition(scan);
-            }
-            columnIds.put(origin.sourceColumnNames().getOrDefault(columnId, column.name()), columnId);
         }
         return columnIds;
     }
@@ -102,12 +107,5 @@ final class BindingChecker {
             }
         }
         return Optional.empty();
-    }
-
-    private static LivemirrorException createChangedDefinition(TableScan scan) {
-        return new LivemirrorException(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "the definition of table \"%s\" changed while the query waited for its snapshot; run the query again"
-                        .formatted(scan.table().formatName()));
     }
 }

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
@@ -38,6 +39,8 @@ final class GatewayQuery {
 
     /** A query that ends within this time of its first row, as a key lookup does, needs no lease. */
     private static final long UNLEASED_OUTPUT_MILLIS = 20;
+
+    private static final long MIGRATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Services services;
     private final QueryRequest request;
@@ -179,6 +182,17 @@ final class GatewayQuery {
 
         long timestampMicros =
                 services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+        // A migration is in the catalog a moment before its effects are in a snapshot.
+        long minMicros = BindingChecker.findMinTimestamp(request, sources);
+        long deadlineNanos = System.nanoTime() + MIGRATION_TIMEOUT_NANOS;
+        while (timestampMicros < minMicros
+                && !request.snapshotOptions().hasAsOfTimestamp()
+                && System.nanoTime() - deadlineNanos < 0) {
+            ClusterWatermarks watermarks = services.node.watermarks();
+            SnapshotChooser.waitForAdvance(watermarks, watermarks.getView(), MIGRATION_TIMEOUT_NANOS, task);
+            timestampMicros =
+                    services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+        }
         return waitForAdmission()
                 ? services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task)
                 : timestampMicros;
@@ -215,7 +229,7 @@ final class GatewayQuery {
                 request.isAnalyzed());
         GatherExecution.Query query = null;
         if (snapshot != null) {
-            BindingChecker.checkScans(request, node.catalogs().getCatalog(), snapshot);
+            BindingChecker.checkScans(request, snapshot);
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
             ReplicaChooser replicas = new ReplicaChooser(node, snapshot.getTimestampMicros(), task);
             query = new GatherExecution.Query(

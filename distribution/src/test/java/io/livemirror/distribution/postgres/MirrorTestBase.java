@@ -32,7 +32,7 @@ abstract class MirrorTestBase {
     @BeforeAll
     static void startServers() throws IOException {
         postgres = new TestPostgres();
-        cluster = new TestCluster(Integer.getInteger("mirror.nodeCount", 3), "1g");
+        cluster = new TestCluster();
     }
 
     @AfterAll

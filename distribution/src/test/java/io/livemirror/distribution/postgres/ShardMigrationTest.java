@@ -71,21 +71,25 @@ class ShardMigrationTest extends TwoShardTestBase {
 
     @Test
     void backfilledColumnAndKeyReplaceTheOldOnes() throws Exception {
-        for (Shard migrated : shards) {
-            for (String script : List.of(
-                    "ALTER TABLE item ADD cents bigint, ADD new_id bigint",
-                    "UPDATE item SET cents = amount * 100, new_id = id",
-                    "ALTER TABLE item DROP amount",
-                    "ALTER TABLE item RENAME cents TO amount",
-                    "ALTER TABLE item DROP id, ADD PRIMARY KEY (new_id); ALTER TABLE item RENAME new_id TO id",
-                    "INSERT INTO item (id, amount) VALUES (5000000000, 6000000000)")) {
-                migrated.execute(script);
-                assertAllEqualAfterLoad("SELECT id, email FROM item");
+        runWithoutLoads(() -> {
+            for (Shard migrated : shards) {
+                for (String script : List.of(
+                        "ALTER TABLE item ADD migrated_at timestamptz DEFAULT now()",
+                        "ALTER TABLE item ADD cents bigint, ADD new_id bigint",
+                        "UPDATE item SET cents = amount * 100, new_id = id",
+                        "ALTER TABLE item DROP amount",
+                        "ALTER TABLE item RENAME cents TO amount",
+                        "ALTER TABLE item DROP id, ADD PRIMARY KEY (new_id); ALTER TABLE item RENAME new_id TO id",
+                        "INSERT INTO item (id, amount) VALUES (5000000000, 6000000000)")) {
+                    migrated.execute(script);
+                    assertAllEqualNow("SELECT id, email FROM item");
+                }
+                assertAllEqualNow("SELECT id, amount FROM item");
+                assertEqualNow(migrated, "SELECT id, migrated_at FROM item");
+                assertThat(queryShards("SELECT id, amount, email, at FROM item WHERE id = 5000000000"))
+                        .contains("5000000000|6000000000|null|null");
             }
-            assertAllEqualAfterLoad("SELECT id, amount FROM item");
-            assertThat(queryShards("SELECT * FROM item WHERE id = 5000000000"))
-                    .contains("5000000000|6000000000|null|null");
-        }
+        });
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.livemirror.connector.postgres.source.TableMember;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.ddl.TypeWidening;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,12 @@ final class ChangeClassifier {
         if (!previous.membership().equals(current.membership()) || previous.rowFilterOid() != current.rowFilterOid()) {
             return "its publication changed";
         }
-        for (Map.Entry<String, String> version : current.versions().entrySet()) {
+        Map<String, String> versions = new HashMap<>(current.versions());
+        if (!listKeyNumbers(previous).equals(listKeyNumbers(current))) {
+            // A key on other columns replaces the mirrored table, or a ColumnFill verifies it.
+            versions.remove("primary key");
+        }
+        for (Map.Entry<String, String> version : versions.entrySet()) {
             if (!previous.versions()
                     .getOrDefault(version.getKey(), version.getValue())
                     .equals(version.getValue())) {
@@ -55,18 +62,15 @@ final class ChangeClassifier {
             PublishedColumn old = previous.findColumn(column.number());
             hasNewColumn |= old == null;
             alteredCount += old == null || !old.rowVersion().equals(column.rowVersion()) ? 1 : 0;
+            if (old == null && current.hierarchy().localColumnNames().contains(column.name())) {
+                return "a child has values of its own in the new column \"" + column.name() + "\"";
+            }
             if (old != null && !keepsValues(old, column)) {
                 return "the type or the generation of column \"" + column.name() + "\" changed";
             }
         }
         if (alteredCount == current.columns().size()) {
             return "all its columns were altered, as when it is attached to another table and detached again";
-        }
-        // A child that already has a column of the name keeps its values.
-        if (hasNewColumn
-                && !current.isPartitioned()
-                && !current.hierarchy().members().isEmpty()) {
-            return "a column was added to its children";
         }
         return compareFiles(alteredCount > 0, hasNewColumn);
     }
@@ -87,6 +91,10 @@ final class ChangeClassifier {
             purges.add(new Purge(String.join(" OR ", purgeConditions), formatOverlap(), sizes.lsn()));
         }
         return purges;
+    }
+
+    private static Set<Integer> listKeyNumbers(PublishedTable table) {
+        return table.listKeyColumns().stream().map(PublishedColumn::number).collect(Collectors.toSet());
     }
 
     /** Returns whether the change, if it rewrote nothing, has left the text of each value as the mirror has it. */

@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
@@ -52,24 +53,50 @@ final class ColumnMatcher {
         return columnIds;
     }
 
-    /** Returns why the stored rows do not have the source's values in {@code column}, or null if they do. */
-    @Nullable
-    String findReloadCause(PublishedColumn column, ColumnSchema target) {
+    /**
+     * Adds to {@code fills} what the stored rows need to have the source's values in {@code target}. Returns false if
+     * only a reload can give them those.
+     */
+    boolean addFill(PublishedColumn column, ColumnSchema target, List<ColumnFill> fills) {
         TableMapping old = Objects.requireNonNull(previous);
-        // Rows that were stored without a column show its default, which is right only if the source's have that value.
-        boolean isRight = old.source().findColumn(column.number()) != null
-                ? old.findFilledColumnId(column.number()) == target.id()
-                : !column.isComputed()
-                        && column.number()
-                                > old.source().columns().stream()
-                                        .mapToInt(PublishedColumn::number)
-                                        .max()
-                                        .orElse(0)
-                        && table.unpublishedNames().containsAll(old.source().unpublishedNames())
-                        && !old.staleColumnIds().contains(target.id())
-                        && !old.columnIds().containsValue(target.id())
-                        && Objects.equals(target.defaultText(), formatMissingValue(column, target.type()));
-        return isRight ? null : "its rows have other values than the mirrored column \"" + column.name() + "\"";
+        if (old.source().findColumn(column.number()) != null) {
+            int fromId = old.findFilledColumnId(column.number());
+            if (fromId == target.id()) {
+                return true;
+            }
+            TableSchema stored = mirrored.definition.schema();
+            int fromIndex = stored.findColumnIndex(fromId);
+            fills.add(new ColumnFill(target.id(), fromId, null));
+            return fromIndex >= 0
+                    && stored.columns().get(fromIndex).type().equals(column.type())
+                    && keepsValueAsText(column, target);
+        }
+        if (column.isComputed()
+                || old.source().columns().stream().anyMatch(other -> other.number() > column.number())
+                || !table.unpublishedNames().containsAll(old.source().unpublishedNames())) {
+            return false;
+        }
+        // Rows that were stored without a column show its default.
+        String value = formatMissingValue(column, target.type());
+        if (Objects.equals(target.defaultText(), value)
+                && !old.staleColumnIds().contains(target.id())
+                && !old.columnIds().containsValue(target.id())) {
+            return true;
+        }
+        fills.add(new ColumnFill(target.id(), 0, value));
+        return keepsValueAsText(column, target);
+    }
+
+    /** The text of a real denotes another value as a double, and that of money depends on the locale. */
+    private boolean keepsValueAsText(PublishedColumn column, ColumnSchema target) {
+        List<TypeKind> kinds = Stream.concat(
+                        Stream.of(column.type()),
+                        mirrored.definition.schema().columns().stream()
+                                .filter(stored -> stored.id() == target.id())
+                                .map(ColumnSchema::type))
+                .map(DataType::getScalarKind)
+                .toList();
+        return !kinds.contains(TypeKind.MONEY) && !kinds.containsAll(List.of(TypeKind.REAL, TypeKind.DOUBLE));
     }
 
     private void claimByName(PublishedColumn column) {
@@ -79,8 +106,12 @@ final class ColumnMatcher {
         candidates.addFirst(mirrored.findVisibleColumnId(column.name()));
         candidates.add(mirrored.oldBinding.findColumnId(column.name()));
         for (int columnId : candidates) {
-            // Taking over a column that only this source's other column filled would need a reload for nothing.
-            if (previous == null || !previous.columnIds().containsValue(columnId) || peerIds.contains(columnId)) {
+            // Taking over a column that only this source's other column filled would rewrite its rows for nothing.
+            if (previous == null
+                    || !previous.columnIds().containsValue(columnId)
+                    || mirrored.definition.schema().keyColumnIds().contains(columnId)
+                    || peerIds.contains(columnId)
+                    || peers.stream().anyMatch(peer -> peer.releasedColumnIds().contains(columnId))) {
                 claimColumn(column, columnId);
             }
         }

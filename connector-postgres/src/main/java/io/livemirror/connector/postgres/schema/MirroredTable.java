@@ -34,7 +34,7 @@ final class MirroredTable {
         definition = Objects.requireNonNull(catalog.tables().get(tableId));
         editor = TableEditor.alterTable(definition);
         origin = new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
-        oldBinding = origin.bindings.getOrDefault(sourceId, new TableBinding("", List.of(), Set.of(), Set.of(), null));
+        oldBinding = origin.bindings.getOrDefault(sourceId, TableBinding.NONE);
         origin.createdStaged &= isStaged(sourceId);
     }
 

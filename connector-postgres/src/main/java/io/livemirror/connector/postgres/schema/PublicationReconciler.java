@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,10 @@ public final class PublicationReconciler {
      * What a source has read, and its state before that.
      *
      * @param mappings by the tables' names on the source
+     * @param previousCatalog the catalog that {@code mappings} were derived from, before its edit, if that is known
      * @param reloadCounts gives the number of RELOAD TABLE statements so far for a mirrored table's id
      * @param hasIrreplaceableRows tests whether a mirrored table can have rows of a source that cannot load them again
+     * @param isStreamCurrent whether the stream has passed the reading that {@code mappings} come from
      * @param nextMicros no lower than the timestamp of the log's transaction that will apply the results
      */
     public record Input(
@@ -49,16 +52,24 @@ public final class PublicationReconciler {
             Publication publication,
             MemberSizes sizes,
             Map<String, TableMapping> mappings,
+            @Nullable Catalog previousCatalog,
             IntUnaryOperator reloadCounts,
             IntPredicate hasIrreplaceableRows,
-            long nextMicros) {}
+            ColumnFill.Preparer fillPreparer,
+            boolean isStreamCurrent,
+            LongSupplier nextMicros) {}
 
     /** The new mapping, and why the rows must be loaded again, or null if they need not be. */
-    public record Result(TableMapping mapping, @Nullable String reloadCause) {}
+    public record Result(TableMapping mapping, @Nullable String reloadCause, List<ColumnFill> fills) {
+        Result(TableMapping mapping) {
+            this(mapping, null, List.of());
+        }
+    }
 
     private final Input input;
     private final CatalogEditor editor;
     private final Catalog base;
+    private final boolean hasSameSources;
     private final Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
     private final Map<Integer, Integer> tableIdsByOid = new HashMap<>();
     private final Set<Integer> claimedTableIds = new HashSet<>();
@@ -68,8 +79,10 @@ public final class PublicationReconciler {
         this.input = input;
         this.editor = editor;
         base = editor.getCatalog();
+        hasSameSources =
+                input.previousCatalog != null && input.previousCatalog.sources().equals(base.sources());
         input.mappings.values().stream()
-                .filter(mapping -> !UNPUBLISHED.equals(mapping.problem()))
+                .sorted(Comparator.comparing(mapping -> !UNPUBLISHED.equals(mapping.problem())))
                 .forEach(mapping -> mappingsByOid.put(mapping.source().oid(), mapping));
     }
 
@@ -105,7 +118,9 @@ public final class PublicationReconciler {
     private boolean isMirroredPartition(PublishedTable table) {
         TableMapping previous = mappingsByOid.get(table.oid());
         return base.findTable(table.schemaName(), table.name()) != null
-                && (previous == null ? input.mappings.isEmpty() : previous.source().membership().equals(table.membership()));
+                && (previous == null
+                        ? input.mappings.isEmpty()
+                        : previous.source().membership().equals(table.membership()));
     }
 
     private boolean isRenamed(PublishedTable table) {
@@ -149,14 +164,17 @@ public final class PublicationReconciler {
     private Result reconcileTable(PublishedTable table) {
         TableMapping previous = mappingsByOid.get(table.oid());
         Integer tableId = tableIdsByOid.get(table.oid());
+        if (previous != null && Objects.equals(tableId, previous.tableId()) && isUnchanged(table, previous)) {
+            return new Result(previous);
+        }
         if (tableId == null) {
             if (isDropped(table, previous)) {
-                return new Result(TableMapping.createUnmirrored(table, null), null);
+                return new Result(TableMapping.createUnmirrored(table, null));
             }
             try {
                 tableId = createTable(table, previous);
             } catch (LivemirrorException exception) {
-                return new Result(TableMapping.createUnmirrored(table, exception.getMessage()), null);
+                return new Result(TableMapping.createUnmirrored(table, exception.getMessage()));
             }
         }
         boolean wasMember = previous == null
@@ -165,11 +183,34 @@ public final class PublicationReconciler {
         return new TableReconciler(input, editor, tableId, table).reconcileTable(previous, wasMember);
     }
 
+    /** Every source reconciles after each change to the catalog, while its stream waits, so this must spare most tables. */
+    private boolean isUnchanged(PublishedTable table, TableMapping previous) {
+        Catalog old = input.previousCatalog;
+        int tableId = previous.tableId();
+        return old != null
+                && hasSameSources
+                && previous.problem() == null
+                && previous.staleColumnIds().isEmpty()
+                && previous.source().equals(table)
+                && previous.reloadCount() == input.reloadCounts.applyAsInt(tableId)
+                && Objects.equals(old.tables().get(tableId), base.tables().get(tableId))
+                && old.bindings().getOrigin(tableId).equals(base.bindings().getOrigin(tableId));
+    }
+
     /** A table that an operator has dropped stays dropped under a new name too. */
     private boolean isDropped(PublishedTable table, @Nullable TableMapping previous) {
         Map<String, Set<String>> dropped = base.bindings().droppedTables();
         Set<String> formerExclusions =
                 previous == null ? null : dropped.get(previous.source().formatName());
+        if (previous != null
+                && previous.tableId() != 0
+                && !base.tables().containsKey(previous.tableId())
+                && base.bindings().origins().values().stream()
+                        .allMatch(origin -> origin.findBinding(input.sourceId) == null)
+                && !UNPUBLISHED.equals(previous.problem())) {
+            // For an earlier release, the mapping of a table that no longer exists was the record of the drop.
+            formerExclusions = Objects.requireNonNullElse(formerExclusions, Set.of());
+        }
         if (formerExclusions != null) {
             editor.setBindings(editor.getBindings().withDroppedTable(table.formatName(), formerExclusions));
         }
@@ -210,19 +251,22 @@ public final class PublicationReconciler {
         TableOrigin.Builder origin =
                 new TableOrigin.Builder(editor.getBindings().getOrigin(tableId), base);
         // Partition rotation leaves a table alone for a moment, before it is attached or after it is detached.
-        if (mapping.wasMember()
-                || isMember(
-                        mapping.source(),
-                        Stream.concat(
-                                input.publication.tables().stream(),
-                                input.mappings.values().stream().map(TableMapping::source)))) {
+        List<PublishedTable> published = input.publication.tables();
+        boolean wasMember = mapping.wasMember()
+                || isMember(mapping.source(), input.mappings.values().stream().map(TableMapping::source));
+        if (isMember(mapping.source(), published.stream().filter(PublishedTable::isPartitioned))
+                || (wasMember && !isMember(mapping.source(), published.stream()))) {
             if (origin.bindings.keySet().equals(Set.of(input.sourceId)) && !input.hasIrreplaceableRows.test(tableId)) {
                 TableReplacement.removeUnreferencedTable(editor, tableId);
             }
         } else if (input.reloadCounts.applyAsInt(tableId) == mapping.reloadCount()) {
-            origin.bindings.put(input.sourceId, new TableBinding(name, List.of(), Set.of(), Set.of(), UNPUBLISHED));
+            origin.bindings.put(
+                    input.sourceId,
+                    origin.bindings
+                            .getOrDefault(input.sourceId, TableBinding.NONE)
+                            .withProblem(name, UNPUBLISHED, false));
             editor.putOrigin(tableId, origin.build());
-            results.put(name, new Result(mapping.withProblem(tableId, UNPUBLISHED), null));
+            results.put(name, new Result(mapping.withProblem(tableId, UNPUBLISHED)));
         }
     }
 
@@ -236,7 +280,7 @@ public final class PublicationReconciler {
                 TableOrigin.Builder origin = new TableOrigin.Builder(stored, base);
                 origin.validFromMicros.remove(input.sourceId, TableOrigin.UNSEEN);
                 if (origin.bindings.remove(input.sourceId) != null) {
-                    origin.validFromMicros.put(input.sourceId, input.nextMicros);
+                    origin.validFromMicros.put(input.sourceId, input.nextMicros.getAsLong());
                 }
                 editor.putOrigin(tableId, origin.build());
             }

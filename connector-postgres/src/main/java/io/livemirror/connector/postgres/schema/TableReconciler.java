@@ -109,6 +109,7 @@ final class TableReconciler {
         List<Layout> layouts = new ArrayList<>(Layout.listCurrent(table));
         Set<Integer> staleColumnIds = new HashSet<>();
         List<Purge> purges = List.of();
+        List<ColumnFill> fills = new ArrayList<>();
         String reloadCause = "it is new, was replaced, or RELOAD TABLE was run";
         if (previous != null
                 && previous.tableId() == tableId
@@ -119,11 +120,21 @@ final class TableReconciler {
             reloadCause = classifier.findReloadCause();
             for (PublishedColumn column : table.columns()) {
                 ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
-                if (reloadCause == null && target != null && !typeProblems.containsKey(target.id())) {
-                    reloadCause = matcher.findReloadCause(column, target);
+                if (reloadCause == null
+                        && target != null
+                        && !typeProblems.containsKey(target.id())
+                        && !matcher.addFill(column, target, fills)) {
+                    reloadCause = "its rows have other values than the mirrored column \"" + column.name() + "\"";
                 }
             }
-            reloadCause = reloadCause == null ? addOldLayouts(layouts, previous) : reloadCause;
+            if (reloadCause == null) {
+                reloadCause = addOldLayouts(
+                        layouts, input.isStreamCurrent() ? Layout.listCurrent(previous.source()) : previous.layouts());
+            }
+            // A change from before the addition of a column would not get a constant that is filled in now.
+            if (fills.stream().anyMatch(fill -> fill.fromColumnId() == 0)) {
+                layouts.retainAll(Layout.listCurrent(table));
+            }
             purges = classifier.listPurges();
             staleColumnIds.addAll(previous.staleColumnIds());
             staleColumnIds.addAll(previous.columnIds().values());
@@ -132,14 +143,18 @@ final class TableReconciler {
         }
         staleColumnIds.addAll(typeProblems.keySet());
         boolean isLoaded = previous != null && previous.isLoaded() && reloadCause == null && problem == null;
-        storeTable(isUnseen || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
+        if (reloadCause == null && !isLoaded && !(purges.isEmpty() && fills.isEmpty())) {
+            reloadCause = "its rows changed during its load";
+        } else if (isLoaded && !fills.isEmpty() && !input.fillPreparer().prepareFills(tableId, fills)) {
+            reloadCause = "a migration replaced the values of a column, and they could not be updated in place";
+            isLoaded = false;
+        }
+        storeTable(isUnseen
+                || !fills.isEmpty()
+                || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
         TableMapping mapping = new TableMapping(
                 table, tableId, columnIds, layouts, reloadCount, true, problem, staleColumnIds, purges, wasMember);
-        return new Result(
-                mapping.withLoaded(isLoaded),
-                reloadCause == null && !isLoaded && !purges.isEmpty()
-                        ? "it lost a partition during its load"
-                        : reloadCause);
+        return new Result(mapping.withLoaded(isLoaded), reloadCause, isLoaded ? fills : List.of());
     }
 
     /** Earlier releases recorded only the former names of dropped columns. */
@@ -174,7 +189,8 @@ final class TableReconciler {
                 columns,
                 table.keyProblem() == null ? Set.copyOf(listKeyIds(columnIds)) : Set.of(),
                 releasedIds,
-                problem);
+                problem,
+                true);
         mirrored.origin.bindings.put(input.sourceId(), binding);
         return binding;
     }
@@ -305,8 +321,8 @@ final class TableReconciler {
     }
 
     /** Adds the earlier layouts before the current {@code layouts}, and returns why they conflict, or null. */
-    private static @Nullable String addOldLayouts(List<Layout> layouts, TableMapping previous) {
-        List<Layout> oldLayouts = previous.layouts().stream()
+    private static @Nullable String addOldLayouts(List<Layout> layouts, List<Layout> earlierLayouts) {
+        List<Layout> oldLayouts = earlierLayouts.stream()
                 .filter(layout -> !layouts.contains(layout))
                 .toList();
         boolean isAmbiguous = oldLayouts.stream()
@@ -328,7 +344,8 @@ final class TableReconciler {
             TableReplacement.moveReferences(catalog, oldId, tableId);
         }
         if (isReplaced || outdatesRows) {
-            mirrored.origin.validFromMicros.put(input.sourceId(), input.nextMicros());
+            mirrored.origin.validFromMicros.put(
+                    input.sourceId(), input.nextMicros().getAsLong());
         }
         mirrored.origin.awaitedSourceIds.remove(input.sourceId());
         catalog.putTable(mirrored.editor.build());
@@ -340,14 +357,9 @@ final class TableReconciler {
         String problem = cause + "; change the table on the source";
         TableOrigin.Builder origin =
                 new TableOrigin.Builder(catalog.getBindings().getOrigin(tableId), catalog.getCatalog());
-        TableBinding old = mirrored.oldBinding;
-        origin.bindings.put(
-                input.sourceId(),
-                new TableBinding(table.formatName(), old.columns(), Set.of(), old.releasedColumnIds(), problem));
+        origin.bindings.put(input.sourceId(), mirrored.oldBinding.withProblem(table.formatName(), problem, true));
         catalog.putOrigin(tableId, origin.build());
-        return new Result(
-                (previous == null ? TableMapping.createUnmirrored(table, null) : previous)
-                        .withProblem(tableId, problem),
-                null);
+        return new Result((previous == null ? TableMapping.createUnmirrored(table, null) : previous)
+                .withProblem(tableId, problem));
     }
 }

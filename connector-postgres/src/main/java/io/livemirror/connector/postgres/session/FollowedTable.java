@@ -20,6 +20,9 @@ final class FollowedTable {
     /** The failure of the last load or change, until a load succeeds. */
     @Nullable
     String failure;
+    /** Why queries cannot read one of its columns. */
+    @Nullable
+    String columnProblem;
 
     private long retryDelayNanos;
     private long retryNanos = System.nanoTime();

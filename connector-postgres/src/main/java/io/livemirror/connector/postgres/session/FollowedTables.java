@@ -2,7 +2,9 @@ package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MemberSizes;
@@ -12,6 +14,7 @@ import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ServerIdentity;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -34,6 +37,8 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowedTables {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowedTables.class);
+    /** A stream that is further behind would hold the cluster's snapshot back for too long. */
+    private static final long MAX_WITHHELD_WAL_BYTES = 16 << 20;
 
     /** Work that needs the lock. */
     @FunctionalInterface
@@ -51,11 +56,16 @@ final class FollowedTables {
     private final ServerIdentity identity;
     private final Map<String, FollowedTable> tablesByName = new TreeMap<>();
     private final Map<Integer, List<FollowedTable>> tablesByOid = new HashMap<>();
+    private @Nullable Catalog reconciledCatalog;
     private boolean hasUnwrittenState;
     private long revision;
     private long heartbeatRevision;
     private long heartbeatMicros;
+    private long streamLsn;
     private long latestMicros;
+    /** No lower than the timestamp of any committed transaction, or 0 until that is known. */
+    private long committedMicros;
+
     private long nextPurgeLsn = Long.MAX_VALUE;
     private volatile @Nullable String error;
     private volatile int unloadedCount;
@@ -89,6 +99,11 @@ final class FollowedTables {
         return unloadedCount;
     }
 
+    /** Returns the position of the transaction or the heartbeat that the stream has reached. */
+    long getStreamLsn() {
+        return streamLsn;
+    }
+
     long getHeartbeatMicros() {
         return heartbeatMicros;
     }
@@ -109,8 +124,13 @@ final class FollowedTables {
 
     /** Prepares for the transaction or the heartbeat at {@code lsn} with the timestamp {@code micros}. */
     void advanceTo(long lsn, long micros) {
+        streamLsn = lsn;
+        if (latestMicros == 0) {
+            // An earlier session can have saved transactions after its last heartbeat.
+            committedMicros = micros - 1;
+        }
         if (lsn >= nextPurgeLsn) {
-            sendHeartbeat(Math.max(getNextMicros(), micros - 1));
+            exposeTransactions();
             tablesByName.values().forEach(table -> purger.completePurges(table, lsn));
             updateStatus();
         }
@@ -118,12 +138,27 @@ final class FollowedTables {
         latestMicros = Math.max(latestMicros, micros);
     }
 
-    void sendHeartbeat(long sourceMicros) {
+    /** Returns false if it withheld the heartbeat, because rows of a removed partition are about to be deleted. */
+    boolean sendHeartbeat(long sourceMicros) {
+        if (nextPurgeLsn - log.getPosition().offset() < MAX_WITHHELD_WAL_BYTES) {
+            return false;
+        }
         // A commit can overtake a heartbeat. The effects of DDL then have its timestamp, and must become visible too.
-        long micros = revision == heartbeatRevision ? sourceMicros : Math.max(sourceMicros, getNextMicros());
-        log.sendHeartbeat(micros);
-        heartbeatMicros = Math.max(heartbeatMicros, micros);
+        advanceWatermark(revision == heartbeatRevision ? sourceMicros : Math.max(sourceMicros, getNextMicros()));
         heartbeatRevision = revision;
+        return true;
+    }
+
+    /** Lets queries see all that has been written, or returns false if that is not possible now. */
+    boolean exposeTransactions() {
+        if (log.isInTransaction() || committedMicros == 0) {
+            return false;
+        }
+        if (committedMicros > heartbeatMicros) {
+            advanceWatermark(committedMicros);
+            log.setTimestamp(getNextMicros());
+        }
+        return true;
     }
 
     @Nullable
@@ -135,26 +170,32 @@ final class FollowedTables {
     }
 
     /** Follows the differences between the source's tables, the mirrored tables and the mappings. */
-    void reconcileTables(Publication publication, MemberSizes sizes) {
+    void reconcileTables(Publication publication, MemberSizes sizes, boolean isStreamCurrent) {
+        ColumnFiller filler = new ColumnFiller(context, this);
         Map<Integer, Boolean> irreplaceable = new HashMap<>();
         PublicationReconciler.Input input = new PublicationReconciler.Input(
                 context.sourceId(),
                 publication,
                 sizes,
                 getMappings(),
+                reconciledCatalog,
                 context::getReloadCount,
                 tableId -> irreplaceable.computeIfAbsent(tableId, context.mirror()::hasIrreplaceableRows),
-                getNextMicros());
+                filler,
+                isStreamCurrent,
+                this::getNextMicros);
         Catalog catalog = context.catalogs().getCatalog();
+        reconciledCatalog = catalog;
         CatalogEditor trial = new CatalogEditor(catalog);
         Map<String, Result> results = PublicationReconciler.reconcileTables(input, trial);
         if (!trial.getCatalog().equals(catalog)) {
             catalog = context.catalogs().update(editor -> {
+                reconciledCatalog = editor.getCatalog();
                 results.clear();
                 results.putAll(PublicationReconciler.reconcileTables(input, editor));
             });
         }
-        applyResults(results, catalog);
+        applyResults(results, catalog, filler);
         updateStatus();
     }
 
@@ -209,7 +250,15 @@ final class FollowedTables {
             stateId = context.store().writeState(new MappingState(identity, getMappings()), stateId);
             hasUnwrittenState = false;
         }
+        if (log.isInTransaction() && latestMicros != 0) {
+            committedMicros = getNextMicros();
+        }
         log.commit(new SenderPosition(lsn, stateId));
+    }
+
+    private void advanceWatermark(long micros) {
+        log.sendHeartbeat(micros);
+        heartbeatMicros = Math.max(heartbeatMicros, micros);
     }
 
     private Map<String, TableMapping> getMappings() {
@@ -223,7 +272,7 @@ final class FollowedTables {
         return Math.max(latestMicros, heartbeatMicros + 1);
     }
 
-    private void applyResults(Map<String, Result> results, Catalog catalog) {
+    private void applyResults(Map<String, Result> results, Catalog catalog, ColumnFiller filler) {
         Map<Integer, FollowedTable> unmapped = new HashMap<>();
         tablesByName.values().forEach(table -> unmapped.put(table.mapping.tableId(), table));
         Map<String, TableMapping> oldMappings = getMappings();
@@ -238,6 +287,7 @@ final class FollowedTables {
                     previous != null && result.reloadCause() == null && canContinueLoad(table.mapping, mapping);
             table.mapping = mapping;
             table.schema = findSchema(catalog, mapping.tableId());
+            table.columnProblem = findColumnProblem(catalog, mapping.tableId());
             tablesByName.put(name, table);
             if (table.schema != null && mapping.problem() == null) {
                 mapping.source()
@@ -245,6 +295,13 @@ final class FollowedTables {
                         .forEach(oid -> tablesByOid
                                 .computeIfAbsent(oid.intValue(), _ -> new ArrayList<>())
                                 .add(table));
+            }
+            if (table.schema != null && !result.fills().isEmpty()) {
+                try {
+                    filler.applyFills(table.schema, result.fills());
+                } catch (LivemirrorException exception) {
+                    failTable(table, exception.getMessage());
+                }
             }
             if (table.schema != null && !mapping.isLoaded() && !keepsState) {
                 table.clearFailure();
@@ -288,6 +345,16 @@ final class FollowedTables {
         revision++;
     }
 
+    private @Nullable String findColumnProblem(Catalog catalog, int tableId) {
+        TableOrigin origin = catalog.bindings().getOrigin(tableId);
+        return Objects.requireNonNullElse(origin.findBinding(context.sourceId()), TableBinding.NONE).columns().stream()
+                .filter(column ->
+                        column.problem() != null && origin.sourceColumnNames().containsValue(column.name()))
+                .map(column -> "column \"" + column.name() + "\" " + column.problem())
+                .findFirst()
+                .orElse(null);
+    }
+
     private static @Nullable TableSchema findSchema(Catalog catalog, int tableId) {
         TableDefinition definition = catalog.tables().get(tableId);
         return definition == null ? null : definition.schema();
@@ -298,7 +365,9 @@ final class FollowedTables {
         int count = 0;
         nextPurgeLsn = Long.MAX_VALUE;
         for (FollowedTable table : tablesByName.values()) {
-            String message = table.mapping.problem() != null ? table.mapping.problem() : table.failure;
+            String message = table.mapping.problem() != null
+                    ? table.mapping.problem()
+                    : table.failure != null ? table.failure : table.columnProblem;
             table.mapping.purges().forEach(purge -> nextPurgeLsn = Math.min(nextPurgeLsn, purge.lsn()));
             if (message != null) {
                 errors.append(errors.isEmpty() ? "table " : "; table ")

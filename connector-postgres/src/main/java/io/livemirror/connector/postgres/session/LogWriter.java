@@ -86,6 +86,10 @@ final class LogWriter implements IngestListener, AutoCloseable {
         timestampMicros = micros;
     }
 
+    boolean isInTransaction() {
+        return builder.isInTransaction();
+    }
+
     /** Returns the builder, inside a transaction. */
     ChangeBatchBuilder getTransaction() {
         if (!builder.isInTransaction()) {

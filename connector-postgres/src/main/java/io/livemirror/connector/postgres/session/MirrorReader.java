@@ -10,32 +10,43 @@ import io.livemirror.cluster.query.QueryGateway;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.cluster.query.StatementRestartException;
 import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.planner.CachingQueryPlanner;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the keys of a mirrored table's rows, hidden key columns included. Thread-safe. */
+/** Reads a mirrored table's rows, with its hidden columns. Thread-safe. */
 public final class MirrorReader {
     private static final int BATCH_TIMEOUT_SECONDS = 20;
+    private static final int MAX_ATTEMPT_COUNT = 10;
 
     private final QueryGateway gateway;
     private final CatalogService catalogs;
@@ -53,7 +64,13 @@ public final class MirrorReader {
         try {
             for (SourceDefinition source : catalog.sources().values()) {
                 if (table != null && (source.postgres() == null || source.finished())) {
-                    readKeys(table.schema(), source.name(), "LIMIT 1", SnapshotOptions.NO_MIN_TIMESTAMP, batches::add);
+                    readRows(
+                            table.schema(),
+                            source.name(),
+                            "1",
+                            "LIMIT 1",
+                            SnapshotOptions.NO_MIN_TIMESTAMP,
+                            (_, batch) -> batches.add(batch));
                 }
             }
         } catch (LivemirrorException _) {
@@ -62,34 +79,90 @@ public final class MirrorReader {
         return !batches.isEmpty();
     }
 
+    static String formatKey(TableSchema table) {
+        return table.keyColumnIds().stream().map(Purge::formatColumnName).collect(Collectors.joining(", "));
+    }
+
+    /** Passes on each row of {@code batch}, whose columns have the values of {@code columnIds}. */
+    static void convertRows(
+            List<DataType> types,
+            Batch batch,
+            TableSchema table,
+            List<Integer> columnIds,
+            Consumer<ChangeRow> consumer) {
+        int[] columnIndexes =
+                columnIds.stream().mapToInt(id -> table.findColumnIndex(id)).toArray();
+        ChangeRow row = new ChangeRow(table);
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            row.clear();
+            for (int index = 0; index < columnIndexes.length; index++) {
+                ColumnVector column = batch.columns()[index];
+                if (column.isNull(rowIndex)) {
+                    row.setNull(columnIndexes[index]);
+                } else {
+                    byte[] text = TextFormat.format(types.get(index).getStoredType(), column, rowIndex, ZoneOffset.UTC);
+                    row.setText(columnIndexes[index], new String(text, StandardCharsets.UTF_8));
+                }
+            }
+            consumer.accept(row);
+        }
+    }
+
     /**
-     * Passes on one source's keys, with the columns in key order, at a snapshot no older than {@code minMicros}.
-     *
-     * @param clauses the end of the query, in which {@link Purge#formatColumnName} names the columns
+     * Runs {@code SELECT items FROM table clauses} on one source, at a snapshot no older than {@code minMicros}. {@link
+     * Purge#formatColumnName} names the columns.
      */
-    void readKeys(TableSchema table, String sourceName, String clauses, long minMicros, Consumer<Batch> consumer) {
-        List<ColumnSchema> columns = Arrays.stream(table.findKeyColumnIndexes())
-                .mapToObj(table.columns()::get)
+    void readRows(
+            TableSchema table,
+            String sourceName,
+            String items,
+            String clauses,
+            long minMicros,
+            BiConsumer<List<DataType>, Batch> consumer) {
+        String sql = "SELECT %s FROM %s %s".formatted(items, BindingRegistry.formatName(table), clauses);
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                runQuery(table, sourceName, sql, minMicros, consumer);
+                return;
+            } catch (StatementRestartException exception) {
+                if (attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    private void runQuery(
+            TableSchema table,
+            String sourceName,
+            String sql,
+            long minMicros,
+            BiConsumer<List<DataType>, Batch> consumer) {
+        List<ColumnSchema> columns = table.columns().stream()
                 .map(column -> new ColumnSchema(
                         column.id(),
                         Purge.formatColumnName(column.id()),
                         column.type(),
-                        false,
-                        null,
+                        column.nullable(),
+                        column.defaultText(),
                         column.formerScale()))
                 .toList();
-        TableSchema keys = new TableSchema(
-                table.id(), table.version(), table.schemaName(), table.name(), columns, table.keyColumnIds());
         CatalogEditor editor = new CatalogEditor(catalogs.getCatalog());
-        editor.putTable(new TableDefinition(keys, List.of(), 0));
-        String sql = "SELECT * FROM " + BindingRegistry.formatName(table) + " " + clauses;
+        editor.putTable(new TableDefinition(
+                new TableSchema(
+                        table.id(), table.version(), table.schemaName(), table.name(), columns, table.keyColumnIds()),
+                List.of(),
+                0));
+        // The bindings guard users' queries against the states that this one helps to repair.
+        editor.setBindings(BindingRegistry.EMPTY);
         RelationLookup lookup = new CatalogLookup(
                 editor.getCatalog(), new SearchPath(List.of()), _ -> new RelationStatistics(0, Map.of()));
+        PlanNode plan = new CachingQueryPlanner()
+                .planQuery(sql, SqlParser.parseSelect(sql), List.of(), lookup)
+                .plan();
         QueryRequest request = new QueryRequest(
-                new CachingQueryPlanner()
-                        .planQuery(sql, SqlParser.parseSelect(sql), List.of(), lookup)
-                        .plan(),
-                catalogs.getCatalog(),
+                plan,
+                editor.getCatalog(),
                 EvaluationContext.UTC,
                 _ -> List.of(),
                 new SnapshotOptions(SnapshotOptions.NO_STALENESS_LIMIT, 0, minMicros, List.of(sourceName), List.of()),
@@ -101,7 +174,7 @@ public final class MirrorReader {
                 false);
         try (QueryResult result = gateway.startQuery(request)) {
             for (Batch batch = readBatch(result); batch != null; batch = readBatch(result)) {
-                consumer.accept(batch);
+                consumer.accept(PlanNodes.getOutputTypes(plan), batch);
             }
         }
     }

@@ -4,14 +4,10 @@ import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.protocol.change.ChangeRow;
-import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Deletes the rows of a removed partition by their keys, so that its table stays online. Each {@link Purge} runs when the
@@ -30,19 +26,11 @@ final class RowPurger {
     /** Deletes, in the open transaction, the rows that match {@code condition} as of the last heartbeat. */
     void deleteRows(FollowedTable table, String condition) {
         TableSchema schema = Objects.requireNonNull(table.schema);
-        int[] columnIndexes = schema.findKeyColumnIndexes();
-        ChangeRow key = new ChangeRow(schema);
-        readKeys(table, "WHERE " + condition, batch -> {
-            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                key.clear();
-                for (int index = 0; index < columnIndexes.length; index++) {
-                    DataType type = schema.columns().get(columnIndexes[index]).type();
-                    byte[] text = TextFormat.format(type, batch.columns()[index], rowIndex, ZoneOffset.UTC);
-                    key.setText(columnIndexes[index], new String(text, StandardCharsets.UTF_8));
-                }
-                tables.log.getTransaction().delete(key);
-            }
-        });
+        readKeys(
+                table,
+                "WHERE " + condition,
+                (types, batch) -> MirrorReader.convertRows(
+                        types, batch, schema, schema.keyColumnIds(), tables.log.getTransaction()::delete));
     }
 
     /** Completes the purges at or before {@code lsn}. Each earlier transaction has been made visible by a heartbeat. */
@@ -57,18 +45,24 @@ final class RowPurger {
                 readKeys(
                         table,
                         "WHERE (%s) AND (%s) LIMIT 1".formatted(purge.condition(), purge.overlapCondition()),
-                        _ -> tables.invalidateTable(
+                        (_, _) -> tables.invalidateTable(
                                 table, "rows can belong to a removed partition or to its successor"));
                 deleteRows(table, purge.condition());
             }
         }
     }
 
-    private void readKeys(FollowedTable table, String clauses, Consumer<Batch> consumer) {
+    private void readKeys(FollowedTable table, String clauses, BiConsumer<List<DataType>, Batch> consumer) {
         try {
             if (table.mapping.isLoaded() && table.schema != null) {
                 context.mirror()
-                        .readKeys(table.schema, context.sourceName(), clauses, tables.getHeartbeatMicros(), consumer);
+                        .readRows(
+                                table.schema,
+                                context.sourceName(),
+                                MirrorReader.formatKey(table.schema),
+                                clauses,
+                                tables.getHeartbeatMicros(),
+                                consumer);
             }
         } catch (LivemirrorException exception) {
             tables.invalidateTable(

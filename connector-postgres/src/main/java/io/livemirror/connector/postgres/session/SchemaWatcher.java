@@ -27,6 +27,9 @@ final class SchemaWatcher {
     private final SourceConnection connection;
 
     private volatile int awaitedXid;
+    /** A position after the last reading that differed from the one before it. */
+    private long changeLsn = Long.MAX_VALUE;
+
     private long readCount;
     private long appliedCatalogVersion;
     private @Nullable Reading applied;
@@ -98,7 +101,9 @@ final class SchemaWatcher {
     }
 
     private long readLsn() throws SQLException {
-        return ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
+        synchronized (connection) {
+            return ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
+        }
     }
 
     private void applyReading(Reading reading) throws SQLException {
@@ -110,13 +115,17 @@ final class SchemaWatcher {
                 && applied.publication.tables().equals(reading.publication.tables())
                 && applied.publication.partitions().equals(reading.publication.partitions())
                 && catalogVersion == appliedCatalogVersion;
+        boolean isStreamCurrent = tables.getStreamLsn() >= changeLsn;
+        if (applied == null || !applied.publication.tables().equals(reading.publication.tables())) {
+            changeLsn = readLsn();
+        }
         applied = reading;
         appliedCatalogVersion = catalogVersion;
         if (isUnchanged) {
             return;
         }
         detectorExpression = DdlDetector.formatExpression(reading.publication.tables());
-        tables.reconcileTables(reading.publication, measureMembers(reading.publication));
+        tables.reconcileTables(reading.publication, measureMembers(reading.publication), isStreamCurrent);
     }
 
     /** ATTACH PARTITION adds rows without sending them, and TRUNCATE can remove them so. A file without a page has none. */

@@ -115,8 +115,9 @@ final class StreamApplier {
         if (pendingHeartbeatMicros == NO_HEARTBEAT) {
             return false;
         }
-        tables.sendHeartbeat(pendingHeartbeatMicros);
-        router.recordHeartbeat();
+        if (tables.sendHeartbeat(pendingHeartbeatMicros)) {
+            router.recordHeartbeat();
+        }
         pendingHeartbeatMicros = NO_HEARTBEAT;
         return true;
     }

@@ -32,6 +32,8 @@ final class HierarchyReader {
                          JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY ((k.indkey::int2[])[0:k.indnkeyatts - 1])
                          WHERE k.indrelid = c.oid
                            AND CASE c.relreplident WHEN 'i' THEN k.indisreplident WHEN 'd' THEN k.indisprimary END) AS identity_names,
+                   ARRAY(SELECT attname::text FROM pg_attribute
+                         WHERE attrelid = c.oid AND attislocal AND attinhcount > 0 AND NOT c.relispartition) AS local_names,
                    (c.relispartition OR p.puballtables) AND c.relfilenode IN (0, c.oid) AND EXISTS (
                        SELECT FROM pg_attribute a JOIN pg_attribute s ON s.attrelid = c.oid AND s.attnum = -1
                        WHERE a.attrelid = c.oid AND NOT a.attislocal AND a.xmin = s.xmin AND a.cmin = s.cmin
@@ -57,7 +59,8 @@ final class HierarchyReader {
             boolean isLogged,
             boolean isViaRoot,
             boolean hasFullIdentity,
-            List<String> identityNames) {}
+            List<String> identityNames,
+            List<String> localColumnNames) {}
 
     private final Map<Integer, PublishedTable> relations;
     private final Map<Integer, List<Row>> rowsByRootOid;
@@ -132,6 +135,9 @@ final class HierarchyReader {
                         streamed.stream()
                                 .filter(member -> !member.hasUnexplainedFile())
                                 .map(member -> Integer.toUnsignedLong(member.oid()))
+                                .collect(Collectors.toSet()),
+                        rows.stream()
+                                .flatMap(row -> row.localColumnNames.stream())
                                 .collect(Collectors.toSet())));
     }
 
@@ -175,6 +181,7 @@ final class HierarchyReader {
                 kind.equals("r") && row.getString("relpersistence").equals("p"),
                 row.getBoolean("is_via_root"),
                 row.getString("relreplident").equals("f"),
-                Publication.readTexts(row.getArray("identity_names")));
+                Publication.readTexts(row.getArray("identity_names")),
+                Publication.readTexts(row.getArray("local_names")));
     }
 }
