@@ -27,8 +27,7 @@ final class Exclusions {
             }
             editor.putOrigin(tableId, TableOrigin.EMPTY);
             for (TableBinding binding : origin.bindings.values()) {
-                // A table that is no longer published has no columns.
-                if (!binding.columns().isEmpty()) {
+                if (binding.published()) {
                     editor.setBindings(
                             editor.getBindings().withDroppedTable(binding.name(), stored.excludedColumnNames()));
                 }

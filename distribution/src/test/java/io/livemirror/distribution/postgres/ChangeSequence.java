@@ -1,0 +1,83 @@
+package io.livemirror.distribution.postgres;
+
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+
+/** One seed's DDL and DML, in a schema of its own. All shards run the same migrations, each at its own pace. */
+final class ChangeSequence {
+    final String schemaName;
+    /** Everything that happened, for the report of a failure. */
+    final List<String> history = new ArrayList<>();
+
+    private final Random random;
+    final MigrationGenerator generator;
+    private final List<String> scripts = new ArrayList<>();
+    private final int[] nextScriptIndexes;
+
+    ChangeSequence(long seed, int shardCount, SortedMap<String, String> sampleLiterals) {
+        schemaName = "seed_" + seed;
+        random = new Random(new SplittableRandom(seed).nextLong());
+        generator = new MigrationGenerator(new Random(random.nextLong()), sampleLiterals);
+        nextScriptIndexes = new int[shardCount];
+    }
+
+    void createTables(List<Connection> shards) throws SQLException {
+        String script = "CREATE SCHEMA " + schemaName + "; " + generator.generateCreation() + "; ";
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            executeTransaction(shards, shardIndex, script + formatChanges(25));
+        }
+    }
+
+    /** Runs a few steps on each shard. A transaction can have several, and changes of rows between them. */
+    void runSteps(List<Connection> shards) throws SQLException {
+        for (int count = 0; count < 2 * shards.size(); count++) {
+            int shardIndex = random.nextInt(shards.size());
+            StringJoiner transaction = new StringJoiner("; ");
+            for (int stepCount = 1 + random.nextInt(4); stepCount > 0; stepCount--) {
+                transaction.add(random.nextBoolean() ? takeScript(shardIndex) : formatChanges(1 + random.nextInt(6)));
+                if (stepCount == 1 || random.nextInt(3) > 0) {
+                    executeTransaction(shards, shardIndex, transaction.toString());
+                    transaction = new StringJoiner("; ");
+                }
+            }
+        }
+    }
+
+    /** Returns whether all shards have finished the same migrations. */
+    boolean isMigrated() {
+        return Arrays.stream(nextScriptIndexes).allMatch(index -> index == scripts.size());
+    }
+
+    void finishMigrations(List<Connection> shards) throws SQLException {
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            while (nextScriptIndexes[shardIndex] < scripts.size()) {
+                executeTransaction(shards, shardIndex, takeScript(shardIndex));
+            }
+        }
+    }
+
+    private String takeScript(int shardIndex) {
+        if (nextScriptIndexes[shardIndex] == scripts.size()) {
+            scripts.addAll(generator.generateMigration());
+        }
+        return scripts.get(nextScriptIndexes[shardIndex]++);
+    }
+
+    private String formatChanges(int changeCount) {
+        return "SELECT generator.change_rows('%s', %d / 1e6, %d)"
+                .formatted(schemaName, random.nextInt(1_000_000), changeCount);
+    }
+
+    private void executeTransaction(List<Connection> shards, int shardIndex, String script) throws SQLException {
+        history.add("shard_" + shardIndex + ": " + script);
+        Sql.execute(shards.get(shardIndex), "SET search_path = " + schemaName + "; " + script);
+    }
+}
