@@ -96,6 +96,7 @@ public final class WatermarkExchange {
             @Override
             public void onDisconnected(int peerId) {
                 table.markDisconnected(peerId);
+                pins.onDisconnected(peerId);
             }
         });
     }
