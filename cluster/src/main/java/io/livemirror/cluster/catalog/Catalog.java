@@ -23,6 +23,7 @@ public record Catalog(
         long definitionVersion,
         String clusterId,
         ClusterIdentity identity,
+        FeatureLevels features,
         int nextId,
         int servingReplicaCount,
         List<String> schemaNames,
@@ -42,6 +43,7 @@ public record Catalog(
     public Catalog {
         // Format version 1 has no identity.
         identity = Objects.requireNonNullElse(identity, ClusterIdentity.createInitial(clusterId));
+        features = Objects.requireNonNullElse(features, FeatureLevels.NONE);
         schemaNames = List.copyOf(schemaNames);
         tables = copyMap(tables);
         sources = copyMap(sources);
@@ -59,6 +61,7 @@ public record Catalog(
                 1,
                 clusterId,
                 ClusterIdentity.createInitial(clusterId),
+                FeatureLevels.NONE,
                 2,
                 DEFAULT_SERVING_REPLICA_COUNT,
                 List.of(TableSchema.DEFAULT_SCHEMA_NAME),

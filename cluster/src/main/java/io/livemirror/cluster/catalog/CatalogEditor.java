@@ -1,5 +1,6 @@
 package io.livemirror.cluster.catalog;
 
+import io.livemirror.protocol.transport.FeatureRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -18,6 +19,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, NodeDefinition> nodes;
     private ClusterIdentity identity;
     private BindingRegistry bindings;
+    private FeatureLevels features;
     private int nextId;
     private int servingReplicaCount;
 
@@ -31,6 +33,7 @@ public final class CatalogEditor {
         nodes = new TreeMap<>(base.nodes());
         identity = base.identity();
         bindings = base.bindings();
+        features = base.features();
         nextId = base.nextId();
         servingReplicaCount = base.servingReplicaCount();
     }
@@ -102,6 +105,11 @@ public final class CatalogEditor {
         nodes.put(node.id(), node);
     }
 
+    /** Records the release of a node that is starting, or throws if it cannot run in this cluster. */
+    public void registerFeatures(int nodeId, FeatureRange supported) {
+        features = features.withNode(nodeId, supported, nodes.keySet());
+    }
+
     public void removeNode(int nodeId) {
         nodes.remove(nodeId);
     }
@@ -127,6 +135,7 @@ public final class CatalogEditor {
     private boolean changesOnlyPlacement() {
         CatalogEditor moved = new CatalogEditor(base);
         moved.identity = identity;
+        moved.features = features;
         moved.nodes.clear();
         moved.nodes.putAll(nodes);
         moved.sources.replaceAll((id, source) ->
@@ -140,6 +149,7 @@ public final class CatalogEditor {
                 definitionVersion,
                 base.clusterId(),
                 versionIdentity,
+                features,
                 nextId,
                 servingReplicaCount,
                 schemaNames,

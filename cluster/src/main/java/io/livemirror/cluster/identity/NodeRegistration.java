@@ -9,6 +9,7 @@ import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,6 +138,7 @@ public final class NodeRegistration implements AutoCloseable {
                 ? catalog.identity().disks().getOrDefault(nodeId, new NodeDisk(identity.diskId(), 0))
                 : new NodeDisk(identity.diskId(), catalog.nextId());
         editor.putNode(identity.node().withDraining(previous != null && previous.wasDrainedByOperator()));
+        editor.registerFeatures(nodeId, FeatureRange.SUPPORTED);
         editor.updateIdentity(current -> current.withDisk(nodeId, disk).withStoreLocation(identity.storeLocation()));
     }
 

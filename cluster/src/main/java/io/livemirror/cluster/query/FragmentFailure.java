@@ -5,23 +5,42 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
+import io.livemirror.protocol.transport.WireConstant;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** Why a fragment did not finish on one node, and whether another node can do better. */
 final class FragmentFailure extends RuntimeException {
     static final int ALL_SOURCES = -1;
 
     /** What the gateway does next. */
-    enum Kind {
+    enum Kind implements WireConstant {
         /** The query fails, because every replica would give this error. */
-        QUERY_ERROR,
+        QUERY_ERROR(1),
         /** Another replica is preferred, but this one may recover. */
-        UNAVAILABLE,
+        UNAVAILABLE(2),
         /** This replica is opening a checkpoint for the snapshot, and is asked again until it has. */
-        RESTORING,
+        RESTORING(3),
         /** This replica cannot serve the source at this snapshot. */
-        REPLICA_ERROR
+        REPLICA_ERROR(4);
+
+        private static final List<Kind> CONSTANTS = List.of(values());
+
+        private final byte wireId;
+
+        Kind(int wireId) {
+            this.wireId = (byte) wireId;
+        }
+
+        static Kind readFrom(ByteBuffer message) {
+            return WireConstant.readConstant(CONSTANTS, message);
+        }
+
+        @Override
+        public byte getWireId() {
+            return wireId;
+        }
     }
 
     private final Kind kind;
@@ -57,7 +76,7 @@ final class FragmentFailure extends RuntimeException {
     }
 
     static FragmentFailure readFrom(ByteBuffer message) {
-        Kind kind = Kind.values()[message.get()];
+        Kind kind = Kind.readFrom(message);
         int sourceId = message.getInt();
         String text = StandardCharsets.UTF_8.decode(message).toString();
         int separator = text.indexOf(' ');
@@ -73,7 +92,7 @@ final class FragmentFailure extends RuntimeException {
         transport.send(
                 gatewayNodeId,
                 Channel.QUERY,
-                message.put((byte) kind.ordinal()).putInt(sourceId).put(text).flip());
+                message.put(kind.getWireId()).putInt(sourceId).put(text).flip());
     }
 
     Kind getKind() {

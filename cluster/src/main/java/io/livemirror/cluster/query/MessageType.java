@@ -2,6 +2,7 @@ package io.livemirror.cluster.query;
 
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
+import io.livemirror.protocol.transport.WireConstant;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -9,31 +10,33 @@ import java.util.List;
  * The messages of {@link Channel#QUERY}. Each starts with its type's code and the id of a fragment or a snapshot, which
  * the gateway chooses. Any of them may be lost; polls and lease renewals recover from that.
  */
-enum MessageType {
+enum MessageType implements WireConstant {
     /** To a worker: a {@link FragmentAssignment}, the length of the {@link FragmentCodec} request, and its first chunk. */
-    START,
+    START(1),
     /** To the gateway: the offset of the next chunk of a long request. */
-    CHUNK_REQUEST,
+    CHUNK_REQUEST(2),
     /** To a worker: an offset and the request's bytes from there. */
-    CHUNK,
+    CHUNK(3),
     /**
      * To the gateway: a sequence number, a state such as {@link #RUNNING_STATE}, and entries of a tag, a length and content. The tag is
      * the source id of a resumable fragment's batch, {@link #UNORDERED_BATCH_TAG} or {@link #COUNTERS_TAG}.
      */
-    RESULT,
+    RESULT(4),
     /** To the gateway: a {@link FragmentFailure}. */
-    FAILURE,
+    FAILURE(5),
     /** To a worker: how many bytes of results it may have sent in all. */
-    CREDIT,
+    CREDIT(6),
     /** To a worker: a credit that must be answered. */
-    POLL,
-    CANCEL,
+    POLL(7),
+    CANCEL(8),
 
     /**
      * Like {@link #START}, with the request's {@linkplain FragmentRequest#cacheKey key} in place of its first chunk. A
      * worker that no longer has the request asks for that chunk.
      */
-    START_CACHED;
+    START_CACHED(9);
+
+    private static final List<MessageType> CONSTANTS = List.of(values());
 
     static final int HEADER_BYTES = 1 + Long.BYTES;
     static final int UNORDERED_BATCH_TAG = -1;
@@ -42,20 +45,26 @@ enum MessageType {
     static final int COST_TAG = -3;
 
     static final byte RUNNING_STATE = 0;
-    /** The last result of a worker that understands {@link #START_CACHED}. Those of version 0.1.0 send 1. */
-    static final byte COMPLETE_STATE = 2;
+    static final byte COMPLETE_STATE = 1;
 
-    private static final List<MessageType> TYPES = List.of(values());
+    private final byte wireId;
 
-    static MessageType readType(ByteBuffer message) {
-        return TYPES.get(message.get());
+    MessageType(int wireId) {
+        this.wireId = (byte) wireId;
+    }
+
+    static MessageType readFrom(ByteBuffer message) {
+        return WireConstant.readConstant(CONSTANTS, message);
+    }
+
+    @Override
+    public byte getWireId() {
+        return wireId;
     }
 
     /** Returns a buffer with the header written and room for {@code bodyLength} bytes. */
     ByteBuffer createMessage(long id, int bodyLength) {
-        return ByteBuffer.allocate(HEADER_BYTES + bodyLength)
-                .put((byte) ordinal())
-                .putLong(id);
+        return ByteBuffer.allocate(HEADER_BYTES + bodyLength).put(wireId).putLong(id);
     }
 
     /** Sends a message whose body is {@code values}. */

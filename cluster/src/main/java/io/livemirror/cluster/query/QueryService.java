@@ -151,7 +151,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private final class Receiver implements MessageReceiver {
         @Override
         public void onMessage(int senderNodeId, ByteBuffer message) {
-            MessageType type = MessageType.readType(message);
+            MessageType type = MessageType.readFrom(message);
             long id = message.getLong();
             switch (type) {
                 case START, START_CACHED -> worker.onStart(type, senderNodeId, id, message);

@@ -55,7 +55,7 @@ final class TestNetwork implements AutoCloseable {
                 Message message = new Message(
                         localNodeId,
                         nodeId,
-                        channel == Channel.PIN ? null : MessageType.readType(content.duplicate()),
+                        channel == Channel.PIN ? null : MessageType.readFrom(content.duplicate()),
                         content.limit());
                 sentMessages.add(message);
                 synchronized (deliveryThread) {

@@ -3,6 +3,7 @@ package io.livemirror.execution.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.livemirror.core.type.DataType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A constant. The value is {@code longValue} if the type's physical type is LONG (unscaled, for a short numeric), and
  * {@code bytesValue} otherwise.
  */
+@JsonTypeName("1")
 public record Literal(DataType type, @JsonProperty("isNull") boolean isNull, long longValue, byte[] bytesValue)
         implements Expression {
     private static final byte[] NO_BYTES = {};

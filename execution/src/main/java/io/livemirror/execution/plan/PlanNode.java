@@ -1,6 +1,7 @@
 package io.livemirror.execution.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows are unordered, except that {@link Sort}, {@link TopN} and {@link Values} produce an order, which {@link
  * Filter}, {@link Project}, {@link Limit} and {@link DistinctOn} preserve.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@node")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "@node")
 public sealed interface PlanNode {
     /**
      * Reads a mirrored table. It must be below a {@link Gather}.
@@ -23,6 +24,7 @@ public sealed interface PlanNode {
      * @param outputColumnCount how many of the leading {@code columnIds} are output; the rest only serve the filter
      * @param filter a predicate whose column indexes refer to {@code columnIds}
      */
+    @JsonTypeName("1")
     record TableScan(
             TableSchema table,
             List<Integer> columnIds,
@@ -33,9 +35,11 @@ public sealed interface PlanNode {
     }
 
     /** Rows of expressions that refer to no column. A query without FROM has one row of no columns. */
+    @JsonTypeName("2")
     record Values(List<DataType> types, List<List<Expression>> rows) implements PlanNode {}
 
     /** Reads all columns of a relation that the session supplies, such as {@code system.sources}, on the gateway. */
+    @JsonTypeName("3")
     record VirtualScan(String qualifiedName, List<DataType> types) implements PlanNode {}
 
     /**
@@ -43,17 +47,21 @@ public sealed interface PlanNode {
      *
      * @param functionTypes the function's columns, without the bigint column that {@code hasOrdinality} appends
      */
+    @JsonTypeName("4")
     record TableFunction(PlanNode input, Expression.Call call, List<DataType> functionTypes, boolean hasOrdinality)
             implements PlanNode {}
 
+    @JsonTypeName("5")
     record Filter(PlanNode input, Expression predicate) implements PlanNode {}
 
+    @JsonTypeName("6")
     record Project(PlanNode input, List<Expression> expressions) implements PlanNode {}
 
     /**
      * Outputs the group columns, then each call's result, or its state columns if {@code step} is PARTIAL. The input of
      * FINAL is the output of PARTIAL with the same calls. Without group columns there is exactly one output row.
      */
+    @JsonTypeName("7")
     record Aggregate(PlanNode input, Step step, List<Integer> groupColumns, List<AggregateCall> calls)
             implements PlanNode {
         /** Which part of a two-phase aggregation a node computes. */
@@ -68,6 +76,7 @@ public sealed interface PlanNode {
      * Repeats each row once per grouping set. It outputs the input columns, then a copy of each of {@code groupColumns}
      * that is null unless the set contains that column index, then the set's index as an integer.
      */
+    @JsonTypeName("8")
     record ExpandGroupingSets(PlanNode input, List<Integer> groupColumns, List<List<Integer>> groupingSets)
             implements PlanNode {}
 
@@ -79,6 +88,7 @@ public sealed interface PlanNode {
      * @param outputColumns the columns to output, as indexes into those that {@code type} defines; null for all
      * @param isColocated whether rows match only within one source, so that the inputs are run source by source
      */
+    @JsonTypeName("9")
     record Join(
             PlanNode left,
             PlanNode right,
@@ -94,6 +104,7 @@ public sealed interface PlanNode {
      * {@code referenceColumns}, and joins the row to every row of the result. The type is INNER, LEFT, SEMI, ANTI, MARK
      * or SINGLE.
      */
+    @JsonTypeName("10")
     record Apply(
             PlanNode input,
             PlanNode subquery,
@@ -106,14 +117,17 @@ public sealed interface PlanNode {
      * Runs an uncorrelated scalar {@code subquery} once, then outputs {@code body} with each of {@code
      * referenceIds} bound to a column of the result, or to null if it has no row. A second row is an error.
      */
+    @JsonTypeName("11")
     record BindReferences(PlanNode subquery, List<Integer> referenceIds, PlanNode body) implements PlanNode {}
 
+    @JsonTypeName("12")
     record Sort(PlanNode input, List<SortKey> keys) implements PlanNode {}
 
     /**
      * Outputs the first {@code offset + limit} rows in order; a {@link Limit} above it skips the offset. Both are
      * bigint expressions that refer to no column. A null limit value means all rows.
      */
+    @JsonTypeName("13")
     record TopN(
             PlanNode input,
             List<SortKey> keys,
@@ -125,6 +139,7 @@ public sealed interface PlanNode {
      *
      * @param tieColumns for WITH TIES, the sort columns: rows that equal the last row in these are output too
      */
+    @JsonTypeName("14")
     record Limit(
             PlanNode input,
             @Nullable Expression limit,
@@ -132,16 +147,20 @@ public sealed interface PlanNode {
             List<Integer> tieColumns) implements PlanNode {}
 
     /** Outputs the first row of each run of equal {@code keyColumns}. The input is sorted by them. */
+    @JsonTypeName("15")
     record DistinctOn(PlanNode input, List<Integer> keyColumns) implements PlanNode {}
 
     /** Sorts its input itself, and outputs the input columns followed by one column per call. */
+    @JsonTypeName("16")
     record Window(PlanNode input, List<Integer> partitionColumns, List<SortKey> orderKeys, List<WindowCall> calls)
             implements PlanNode {}
 
     /** The inputs have the same type kinds. UNION without ALL is an {@link Aggregate} above this node. */
+    @JsonTypeName("17")
     record UnionAll(List<PlanNode> inputs) implements PlanNode {}
 
     /** INTERSECT or EXCEPT. The inputs have the same type kinds. */
+    @JsonTypeName("18")
     record SetOperation(PlanNode left, PlanNode right, Kind kind, boolean isAll) implements PlanNode {
         /** The set operator. */
         public enum Kind {
@@ -151,12 +170,15 @@ public sealed interface PlanNode {
     }
 
     /** Outputs {@code body}, whose {@link CteScan}s of {@code cteId} share one run of {@code definition}. */
+    @JsonTypeName("19")
     record With(int cteId, PlanNode definition, PlanNode body) implements PlanNode {}
 
     /** Outputs {@code initial}, then repeats {@code step}, whose {@link CteScan} reads the previous iteration. */
+    @JsonTypeName("20")
     record RecursiveUnion(int cteId, PlanNode initial, PlanNode step, boolean isAll) implements PlanNode {}
 
     /** Reads the rows of an enclosing {@link With} or {@link RecursiveUnion}. No {@link Gather} is between them. */
+    @JsonTypeName("21")
     record CteScan(int cteId, List<DataType> types) implements PlanNode {}
 
     /**
@@ -166,9 +188,11 @@ public sealed interface PlanNode {
      * @param sourceNames restricts the sources, for a predicate on {@code _source}; null for all
      * @param requiresSingleSource whether {@code input} is only correct for at most one source; more fail the query
      */
+    @JsonTypeName("22")
     record Gather(PlanNode input, @Nullable List<String> sourceNames, boolean requiresSingleSource)
             implements PlanNode {}
 
     /** Below a {@link Gather}: runs {@code input} once on the gateway and gives all its rows to every fragment. */
+    @JsonTypeName("23")
     record Broadcast(PlanNode input) implements PlanNode {}
 }

@@ -1,23 +1,43 @@
 package io.livemirror.protocol.transport;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /** A class of traffic. Each has its own connections, so large messages of one do not delay another. */
-public enum Channel {
+public enum Channel implements WireConstant {
     /** Log replication. */
-    LOG,
+    LOG(1),
     /** Watermarks and other small, urgent messages about sources. */
-    CONTROL,
+    CONTROL(2),
     /** Query fragments and results. */
-    QUERY,
+    QUERY(3),
     /** Confirmations of snapshot leases. */
-    PIN,
+    PIN(4),
     /** The per-node rows of system tables. */
-    STATUS,
+    STATUS(5),
     /** Announcements of catalog versions. */
-    CATALOG,
+    CATALOG(6),
     /** The balancer's requests for load reports, and the reports. */
-    PLACEMENT,
+    PLACEMENT(7),
     /** The calls of recovery and backup. */
-    ADMINISTRATION,
+    ADMINISTRATION(8),
     /** Requests to release or to repair objects, and the replies. */
-    REPAIR
+    REPAIR(9);
+
+    private static final List<Channel> CONSTANTS = List.of(values());
+
+    private final byte wireId;
+
+    Channel(int wireId) {
+        this.wireId = (byte) wireId;
+    }
+
+    static Channel readFrom(ByteBuffer message) {
+        return WireConstant.readConstant(CONSTANTS, message);
+    }
+
+    @Override
+    public byte getWireId() {
+        return wireId;
+    }
 }

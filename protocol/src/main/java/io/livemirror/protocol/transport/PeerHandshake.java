@@ -9,14 +9,16 @@ import java.nio.ByteBuffer;
 record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Channel channel) {
     static final int MAX_BYTES = 256;
 
-    private static final int PROTOCOL_VERSION = 1;
+    private static final int PROTOCOL_VERSION = 2;
 
     ByteBuffer encode() {
         return ByteBuffer.allocate(MAX_BYTES)
                 .putInt(PROTOCOL_VERSION)
+                .putInt(FeatureRange.SUPPORTED.lowestLevel())
+                .putInt(FeatureRange.SUPPORTED.highestLevel())
                 .putInt(senderNodeId)
                 .putInt(receiverNodeId)
-                .put((byte) channel.ordinal())
+                .put(channel.getWireId())
                 .put(clusterId.getBytes(UTF_8))
                 .flip();
     }
@@ -27,9 +29,14 @@ record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Cha
         if (version != PROTOCOL_VERSION) {
             throw new ProtocolException("peer protocol version %d is not %d".formatted(version, PROTOCOL_VERSION));
         }
+        FeatureRange features = new FeatureRange(message.getInt(), message.getInt());
+        if (!features.overlapsRange(FeatureRange.SUPPORTED)) {
+            throw new ProtocolException(
+                    "the peer supports %s, and this release %s".formatted(features, FeatureRange.SUPPORTED));
+        }
         int senderNodeId = message.getInt();
         int receiverNodeId = message.getInt();
-        Channel channel = Channel.values()[message.get()];
+        Channel channel = Channel.readFrom(message);
         String clusterId = UTF_8.decode(message).toString();
         if (!clusterId.equals(settings.clusterId()) || receiverNodeId != settings.localNodeId()) {
             throw new ProtocolException(

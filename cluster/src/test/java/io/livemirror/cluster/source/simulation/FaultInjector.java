@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 final class FaultInjector {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
+    private final GatewayChecker gateways;
     private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
     private final List<Consumer<SimulatedNode>> faults = new ArrayList<>();
     private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
@@ -26,6 +27,7 @@ final class FaultInjector {
     FaultInjector(SimulatedCluster cluster) {
         this.cluster = cluster;
         scheduler = cluster.scheduler;
+        gateways = new GatewayChecker(cluster);
         List<Consumer<SimulatedNode>> allFaults = List.of(
                 this::kill,
                 this::cutPower,
@@ -238,7 +240,7 @@ final class FaultInjector {
         if (cluster.senders.size() < 3) {
             diskLossAllowed = false;
             failObjectStoreOnNode(node);
-            cluster.gatewayChecker.addSource();
+            gateways.addSource();
         }
     }
 

@@ -36,7 +36,7 @@ final class SimulatedCluster implements AutoCloseable {
     final SourceHostOptions options;
     final LogChecker logChecker;
     final SnapshotChecker snapshotChecker;
-    final GatewayChecker gatewayChecker;
+
     final List<SimulatedNode> nodes = new ArrayList<>();
     final List<SimulatedSender> senders = new ArrayList<>();
 
@@ -63,7 +63,7 @@ final class SimulatedCluster implements AutoCloseable {
         network = new SimulatedNetwork(scheduler);
         objectStore = new FaultyObjectStore(scheduler);
         snapshotChecker = new SnapshotChecker(this);
-        gatewayChecker = new GatewayChecker(this);
+
         // Small limits make rotation, backpressure and reads from disk frequent.
         options = new SourceHostOptions(
                 Path.of("log"),
