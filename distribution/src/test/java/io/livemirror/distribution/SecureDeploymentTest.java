@@ -163,6 +163,7 @@ class SecureDeploymentTest {
 
     @Test
     void sourceReconnectsAndLoginsAreAnsweredDuringAnS3Outage() throws Exception {
+        String query = "SET snapshot_sources = events; SELECT 'count=' || count(*) FROM event";
         try (TestPostgres postgres = new TestPostgres();
                 Connection source = postgres.connect()) {
             Sql.execute(
@@ -171,15 +172,13 @@ class SecureDeploymentTest {
             runSql(
                     "CREATE SOURCE events FROM POSTGRES 'postgresql://postgres@127.0.0.1:%d/postgres' PUBLICATION 'mirror'"
                             .formatted(postgres.getPort()));
-            waitUntil(() ->
-                    assertThat(runSql("SELECT 'count=' || count(*) FROM event")).contains("count=1"));
+            waitUntil(() -> assertThat(runSql(query)).contains("count=1"));
             objectStore.setPaused(true);
             try {
                 Sql.execute(
                         source,
                         "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication; INSERT INTO event VALUES (2)");
-                waitUntil(() -> assertThat(runSql("SELECT 'count=' || count(*) FROM event"))
-                        .contains("count=2"));
+                waitUntil(() -> assertThat(runSql(query)).contains("count=2"));
                 assertThat(runAs("nobody", "wrong", "", "sql", "--port", "" + basePort, "-c", "SELECT 1")
                                 .requireFailure())
                         .contains("password authentication failed");

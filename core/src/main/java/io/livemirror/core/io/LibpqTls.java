@@ -1,7 +1,11 @@
 package io.livemirror.core.io;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.SQLException;
@@ -53,6 +57,9 @@ public record LibpqTls(List<String> driverModes, String rootCertificatePath) {
             Properties attempt = new Properties();
             attempt.putAll(properties);
             attempt.setProperty("sslmode", mode);
+            if (!mode.equals("disable") && Files.isRegularFile(Path.of(properties.getProperty("sslcert", "")))) {
+                attempt.setProperty("pemKeyAlgorithm", readKeyAlgorithm(properties.getProperty("sslcert")));
+            }
             attempt.setProperty("sslrootcert", rootCertificatePath);
             if (mode.equals("disable") && driverModes.size() > 1) {
                 attempt.putIfAbsent("requireAuth", "!password");
@@ -64,6 +71,18 @@ public record LibpqTls(List<String> driverModes, String rootCertificatePath) {
             }
         }
         throw Objects.requireNonNull(failure);
+    }
+
+    /** The driver does not derive the algorithm of a client's key from its certificate. */
+    private static String readKeyAlgorithm(String certificatePath) throws SQLException {
+        try (InputStream input = Files.newInputStream(Path.of(certificatePath))) {
+            return CertificateFactory.getInstance("X.509")
+                    .generateCertificate(input)
+                    .getPublicKey()
+                    .getAlgorithm();
+        } catch (IOException | CertificateException exception) {
+            throw new SQLException("cannot read sslcert=" + certificatePath + ": " + exception, exception);
+        }
     }
 
     private static SQLException combineFailures(SQLException first, SQLException second) {

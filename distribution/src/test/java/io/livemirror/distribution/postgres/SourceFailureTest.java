@@ -106,10 +106,12 @@ class SourceFailureTest extends MirrorTestBase {
 
             primary.kill();
             standby.promote();
+            waitUntil(() -> assertThat(queryStatus(shard, "state")).isEqualTo("error"));
+            long changeCount = countChanges(shard);
             promoted.execute("INSERT INTO item VALUES (2, 'b')");
             cluster.execute("ALTER SOURCE %s CONNECTION '%s'".formatted(shard.name(), promoted.formatUrl()));
             assertEqualNow(promoted, "TABLE item");
-            waitUntil(() -> assertThat(countChanges(shard)).isEqualTo(2));
+            waitUntil(() -> assertThat(countChanges(shard)).isEqualTo(changeCount + 1));
         }
     }
 
@@ -255,13 +257,38 @@ class SourceFailureTest extends MirrorTestBase {
             connection.setNetworkTimeout(Runnable::run, 60_000);
             Sql.execute(connection, "INSERT INTO item VALUES (2, 'b')");
             Sql.execute(connection, "ALTER TABLE item ADD size int DEFAULT 4; INSERT INTO item VALUES (3, 'c', 5)");
-            Sql.execute(connection, "CREATE INDEX ON item (note)");
+            Sql.execute(connection, "ALTER TABLE item ADD doubled int GENERATED ALWAYS AS (2 * id) STORED");
+            waitUntilEqual(shard, "TABLE item");
+            Sql.execute(connection, "INSERT INTO item VALUES (4)");
+            Sql.execute(connection, "INSERT INTO item VALUES (5)");
             waitUntil(() -> assertThat(shard.queryRows("SELECT DISTINCT sync_state FROM pg_stat_replication"))
                     .containsExactly("async"));
             assertEqualAfterLoad(shard, "TABLE item");
         } finally {
             shard.execute("ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '`',
+            value = {
+                "jsonb; repeat('[', 5000) || repeat(']', 5000)",
+                "json; '\"\\u0000\\ud800\"'",
+                "numeric; repeat('9', 131072)",
+                "text; repeat('x', 40000000)",
+                "int[]; '[-5:-5][2:3]={{1,NULL}}'",
+                "interval; '-infinity'",
+                "date; '5874897-12-31'"
+            })
+    void extremeValueLeavesOtherTablesCurrent(String type, String value) throws Exception {
+        startMirroring(18);
+        shard.execute("CREATE TABLE extreme (id int PRIMARY KEY, value %s)".formatted(type));
+        waitUntilEqual(shard, "TABLE extreme");
+        shard.execute(
+                "INSERT INTO extreme VALUES (1, (%s)::%s)".formatted(value, type), "INSERT INTO item VALUES (2, 'b')");
+        assertEqualNow(shard, "TABLE item");
     }
 
     @Test

@@ -39,8 +39,7 @@ class SourceSecurityTest extends MirrorTestBase {
                 .formatted(shard.name(), shard.formatUrl().replace(":secret@", ":password-2@")));
         assertEqualNow(shard, "TABLE item");
 
-        assertThat(runShell("find . -ignore_readdir_race -mindepth 1 -perm /077"))
-                .isEmpty();
+        assertThat(runShell("find . -ignore_readdir_race -perm /077")).isEmpty();
         assertThat(runShell("grep -rls password-[12] . | cat")).isEmpty();
         assertThat(runShell("ls objects/secrets")).hasLineCount(1);
         cluster.execute("DROP SOURCE " + shard.name());
@@ -65,6 +64,15 @@ class SourceSecurityTest extends MirrorTestBase {
         assertThatThrownBy(() -> usesTls("sslmode=require&" + otherRoot)).hasMessageContaining("SSL error");
         assertThatThrownBy(() -> usesTls("sslmode=require&sslrootcert=system"))
                 .hasMessageContaining("requires sslmode=verify-full");
+
+        writeServerFile("ca.crt", Files.readString(trusted.resolve("ca.crt")));
+        writeServerFile("pg_hba.conf", "hostssl all all all trust clientcert=verify-ca\nhost all all all trust");
+        shard.execute("ALTER SYSTEM SET ssl_ca_file = 'ca.crt'", "SELECT pg_reload_conf()");
+        waitUntil(
+                () -> assertThatThrownBy(() -> usesTls("sslmode=require")).hasMessageContaining("client certificate"));
+        assertThat(usesTls("sslmode=require&sslcert=%s&sslkey=%s"
+                        .formatted(trusted.resolve("node.crt"), trusted.resolve("node.key"))))
+                .isTrue();
 
         ProcessBuilder check = Commands.prepareLivemirror("source", "check", shard.formatUrl() + "?sslrootcert=system");
         check.environment().put("SSL_CERT_FILE", other.resolve("ca.crt").toString());

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** The process and files of one node of a local cluster. Only the node's own state is in its data directory. */
 final class LocalNode {
@@ -67,6 +68,13 @@ final class LocalNode {
     Process start() throws IOException {
         PrivateFiles.restrictAccess(Files.createDirectories(clusterDirectory.resolve("run")));
         PrivateFiles.restrictAccess(Files.createDirectories(clusterDirectory.resolve("logs")));
+        try (Stream<Path> entries = Files.list(clusterDirectory)) {
+            // A directory with other files, such as the user's home, keeps its permissions.
+            if (entries.allMatch(entry ->
+                    entry.getFileName().toString().matches("cluster\\.json|run|logs|objects|security|node-\\d+"))) {
+                PrivateFiles.restrictAccess(clusterDirectory);
+            }
+        }
         writeConfig();
         List<String> command = new ArrayList<>();
         // Its own session keeps the node running when the terminal closes or sends an interrupt. It has a cost: with

@@ -6,7 +6,6 @@ import io.livemirror.connector.postgres.schema.MemberConditions;
 import io.livemirror.connector.postgres.session.StreamedRelation.Target;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
-import io.livemirror.connector.postgres.source.XidSnapshot;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
@@ -206,9 +205,7 @@ final class ChangeRouter {
     }
 
     private void waitUntilVisible(Set<Integer> xids) throws SQLException, InterruptedException {
-        while (!xids.stream().allMatch(XidSnapshot.read(getEvaluationConnection())::includesTransaction)) {
-            scope.sleepNanos(SchemaWatcher.VISIBILITY_POLL_NANOS);
-        }
+        watcher.waitUntilVisible(xids, getEvaluationConnection());
     }
 
     private SourceConnection getEvaluationConnection() throws SQLException {

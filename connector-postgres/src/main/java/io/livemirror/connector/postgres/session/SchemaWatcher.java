@@ -6,6 +6,7 @@ import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.XidSnapshot;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the source's catalog, periodically, and before the stream applies a change or a heartbeat that may follow DDL. */
 final class SchemaWatcher {
-    static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final String LOCK_NOT_AVAILABLE = "55P03";
 
     private final ConnectorContext context;
@@ -62,6 +63,19 @@ final class SchemaWatcher {
             } else {
                 awaitedXid = xid;
                 scope.sleepNanos(VISIBILITY_POLL_NANOS);
+            }
+        }
+        awaitedXid = 0;
+    }
+
+    /** Waits until new snapshots of {@code reader} include the committed transactions {@code xids}. */
+    void waitUntilVisible(Set<Integer> xids, SourceConnection reader) throws SQLException, InterruptedException {
+        XidSnapshot snapshot = XidSnapshot.read(reader);
+        for (int xid : xids) {
+            while (!snapshot.includesTransaction(xid)) {
+                awaitedXid = xid;
+                scope.sleepNanos(VISIBILITY_POLL_NANOS);
+                snapshot = XidSnapshot.read(reader);
             }
         }
         awaitedXid = 0;
