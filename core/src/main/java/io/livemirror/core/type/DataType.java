@@ -149,9 +149,9 @@ public record DataType(
         return details instanceof Collation collation ? collation : null;
     }
 
-    /** Returns this type unchanged unless it is a string type or an array of one. */
+    /** Returns this type unchanged unless it is a string type, an array of one, or unknown. */
     public DataType withCollation(@Nullable Collation collation) {
-        return getScalarKind().isString() ? withDetails(collation) : this;
+        return getScalarKind().isString() || kind == TypeKind.UNKNOWN ? withDetails(collation) : this;
     }
 
     public DataType removeCollation() {

@@ -128,7 +128,9 @@ final class TableStatements {
         DataType serialType = (!isNewTable || column.type().isArray())
                 ? null
                 : SERIAL_TYPES.get(column.type().name());
-        DataType type = serialType != null ? serialType : ConstantBinder.resolveType(column.type());
+        DataType type = serialType != null
+                ? serialType
+                : ConstantBinder.applyCollation(ConstantBinder.resolveType(column.type()), column.collationName());
         ExpressionNode defaultValue = column.defaultValue();
         String defaultText =
                 defaultValue == null ? null : evaluateDefault(column.name(), defaultValue, type, isNewTable);

@@ -75,7 +75,11 @@ public final class Coercions {
 
     /** Gives an untyped literal or parameter the type text. */
     public static Expression resolveUnknown(Expression expression) {
-        return expression.type().kind() == TypeKind.UNKNOWN ? coerceImplicitly(expression, DataType.TEXT) : expression;
+        return expression.type().kind() == TypeKind.UNKNOWN
+                ? coerceImplicitly(
+                        expression,
+                        DataType.TEXT.withCollation(expression.type().findCollation()))
+                : expression;
     }
 
     /** Returns the type of a CASE, UNION or similar construct. It has modifiers only if all inputs have the same. */
@@ -168,7 +172,7 @@ public final class Coercions {
             type.refuseIfOpaque("a literal or parameter");
         }
         if (expression instanceof Parameter parameter) {
-            return new Parameter(parameter.index(), type);
+            return new Parameter(parameter.index(), type.removeCollation());
         }
         if (!(expression instanceof Literal literal)) {
             return expression;

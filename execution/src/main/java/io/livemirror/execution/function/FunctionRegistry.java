@@ -50,6 +50,7 @@ public final class FunctionRegistry {
         SeriesFunctions.register(registry);
         RegexFunctions.register(registry);
         JsonAccessors.register(registry);
+        JsonRecords.register(registry);
         JsonConstructors.register(registry);
         JsonbOperators.register(registry);
         DateTimeFormatting.register(registry);

@@ -93,7 +93,7 @@ final class JsonAccessors {
         });
     }
 
-    private static String getText(Arguments row) {
+    static String getText(Arguments row) {
         return TextFormat.trimWhitespace(row.formatValue(0));
     }
 
@@ -108,23 +108,26 @@ final class JsonAccessors {
         };
     }
 
-    private static @Nullable Object convertToText(String json) {
+    static @Nullable String convertToText(String json) {
         return json.equals("null")
                 ? null
                 : json.startsWith("\"") ? ((JsonValue.JsonString) JsonParser.parse(json)).value() : json;
     }
 
     private static List<Member> splitContainer(Arguments row, String expectedType) {
-        String json = getText(row);
+        return JsonParser.splitMembers(requireType(getText(row), expectedType));
+    }
+
+    static String requireType(String json, String expectedType) {
         if (!getTypeName(json).equals(expectedType)) {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "expected a JSON " + expectedType + ", but the value's type is " + getTypeName(json));
         }
-        return JsonParser.splitMembers(json);
+        return json;
     }
 
-    private static @Nullable String findField(String json, String key) {
+    static @Nullable String findField(String json, String key) {
         List<Member> members = json.startsWith("{") ? JsonParser.splitMembers(json) : List.of();
         for (Member member : members.reversed()) {
             if (member.key().equals(key)) {

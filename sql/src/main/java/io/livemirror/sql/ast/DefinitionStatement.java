@@ -17,6 +17,7 @@ public sealed interface DefinitionStatement extends Statement {
     record ColumnDefinition(
             String name,
             TypeName type,
+            @Nullable String collationName,
             boolean notNull,
             @Nullable ExpressionNode defaultValue) {}
 

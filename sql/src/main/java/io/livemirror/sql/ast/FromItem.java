@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An item of a FROM clause. */
 public sealed interface FromItem {
-    record Alias(String name, List<String> columnNames) {}
+    /** {@code columnTypes} is empty unless the alias has a column definition list. */
+    record Alias(String name, List<String> columnNames, List<TypeName> columnTypes) {}
 
     record Table(QualifiedName name, @Nullable Alias alias) implements FromItem {}
 

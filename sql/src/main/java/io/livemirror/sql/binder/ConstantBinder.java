@@ -1,6 +1,8 @@
 package io.livemirror.sql.binder;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeNames;
 import io.livemirror.execution.expression.Coercions;
@@ -49,6 +51,24 @@ public final class ConstantBinder {
                 ? null
                 : sourceTypes.apply(name.schemaName(), name.name());
         return type == null ? resolveType(name) : name.isArray() ? DataType.ofArray(type) : type;
+    }
+
+    /** Returns {@code type} with the collation of a COLLATE clause, or unchanged if {@code collationName} is null. */
+    public static DataType applyCollation(DataType type, @Nullable String collationName) {
+        if (collationName == null) {
+            return type;
+        }
+        Collation collation = Collation.findByName(collationName);
+        if (collation == null) {
+            throw LivemirrorException.createUnsupported("collation \"" + collationName + "\"");
+        }
+        type.refuseIfOpaque("COLLATE");
+        DataType collated = type.withCollation(collation);
+        if (collated.findCollation() == null) {
+            throw new LivemirrorException(
+                    SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type.formatName());
+        }
+        return collated;
     }
 
     /** Binds a column default or an argument of EXECUTE, and converts it to {@code type} as an assignment does. */

@@ -260,18 +260,11 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     }
 
     private Expression bindCollate(Collate collate) {
-        Expression operand = Coercions.resolveUnknown(bindExpression(collate.operand()));
-        Collation collation = Collation.findByName(collate.collation());
-        if (collation == null) {
-            throw LivemirrorException.createUnsupported("collation \"" + collate.collation() + "\"");
-        }
-        operand.type().refuseIfOpaque("COLLATE");
-        if (!operand.type().getScalarKind().isString()) {
-            throw new LivemirrorException(
-                    SqlState.DATATYPE_MISMATCH,
-                    "collations are not supported by type " + operand.type().formatName());
-        }
-        return Locales.applyCollation(operand, collation);
+        Expression operand = bindExpression(collate.operand());
+        Collation collation = ConstantBinder.applyCollation(operand.type(), collate.collation())
+                .findCollation();
+        return Locales.applyCollation(
+                operand instanceof Literal ? operand : Coercions.resolveUnknown(operand), collation);
     }
 
     /** Consecutive subscripts select one element of an array, or descend through a jsonb value. */

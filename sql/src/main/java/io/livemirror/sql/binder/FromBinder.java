@@ -28,13 +28,20 @@ final class FromBinder {
         static BoundFrom of(
                 BoundQuery query, @Nullable String schemaName, String name, FromItem.@Nullable Alias alias) {
             Range range = alias == null
-                    ? new Range(schemaName, name, query.columns(), false)
+                    ? new Range(schemaName, name, query.columns(), false, false)
                     : new Range(
                             null,
                             alias.name(),
                             NamedColumn.renameColumns(alias.name(), query.columns(), alias.columnNames()),
+                            false,
                             false);
             return new BoundFrom(query.plan(), List.of(range), range.columns());
+        }
+
+        BoundFrom markScalarIfOneColumn() {
+            return columns.size() == 1
+                    ? new BoundFrom(plan, List.of(ranges.getFirst().markScalar()), columns)
+                    : this;
         }
 
         BoundFrom markOptionalIf(boolean isOptional) {

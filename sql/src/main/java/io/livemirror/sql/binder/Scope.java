@@ -23,10 +23,16 @@ record Scope(
      *
      * @param schemaName is set only for a relation without an alias
      * @param isOptional whether an outer join pads the item with nulls
+     * @param isScalar whether the item is a function of one column, whose whole row is that column
      */
-    record Range(@Nullable String schemaName, String name, List<NamedColumn> columns, boolean isOptional) {
+    record Range(
+            @Nullable String schemaName, String name, List<NamedColumn> columns, boolean isOptional, boolean isScalar) {
         Range markOptional() {
-            return new Range(schemaName, name, columns, true);
+            return new Range(schemaName, name, columns, true, isScalar);
+        }
+
+        Range markScalar() {
+            return new Range(schemaName, name, columns, isOptional, true);
         }
     }
 
@@ -73,6 +79,9 @@ record Scope(
     /** Resolves the name of a FROM item to its whole row. */
     NamedColumn resolveRecord(List<String> qualifier) {
         Range range = resolveRange(qualifier);
+        if (range.isScalar) {
+            return range.columns.getFirst().readColumn().withName(range.name);
+        }
         // A table's _source is null only in a row that an outer join pads.
         List<NamedColumn> sourceColumns =
                 range.columns.stream().filter(NamedColumn::isHidden).toList();

@@ -1,12 +1,14 @@
 package io.livemirror.sql.binder;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.SetReturningCall;
+import io.livemirror.execution.function.JsonRecords;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.FromItem;
@@ -18,6 +20,7 @@ import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Binds the functions of a FROM clause. */
@@ -48,6 +51,50 @@ final class TableFunctionBinder {
     }
 
     BoundFrom bindFunctions(FromItem.Functions item) {
+        if (item.alias() != null && !item.alias().columnTypes().isEmpty()) {
+            return bindRecords(item, item.alias());
+        }
+        return bindCalls(item).markScalarIfOneColumn();
+    }
+
+    /** Binds a function such as {@code jsonb_to_recordset} as its JSON objects, and a conversion for each defined column. */
+    private BoundFrom bindRecords(FromItem.Functions item, FromItem.Alias alias) {
+        if (item.withOrdinality()
+                || item.calls().size() > 1
+                || !(item.calls().getFirst() instanceof ExpressionNode.FunctionCall call)) {
+            throw new LivemirrorException(
+                    SqlState.SYNTAX_ERROR, "a column definition list needs one function, without WITH ORDINALITY");
+        }
+        String objectFunctionName = JsonRecords.findObjectFunction(call.name().name());
+        if (objectFunctionName == null) {
+            throw LivemirrorException.createUnsupported(
+                    "a column definition list for function " + call.name().name());
+        }
+        if (Set.copyOf(alias.columnNames()).size() < alias.columnNames().size()) {
+            throw new LivemirrorException(
+                    SqlState.DUPLICATE_COLUMN, "a column name is specified more than once in " + alias.columnNames());
+        }
+        BoundFrom objects = bindCalls(new FromItem.Functions(
+                List.of(ExpressionNode.FunctionCall.of(objectFunctionName, call.arguments(), call.position())),
+                false,
+                null));
+        List<Assignment> fields = new ArrayList<>();
+        for (int index = 0; index < alias.columnNames().size(); index++) {
+            DataType type =
+                    ConstantBinder.resolveType(alias.columnTypes().get(index), context.getLookup()::findSourceType);
+            fields.add(context.allocator.createAssignment(JsonRecords.resolveField(
+                    objects.columns().getFirst().value(), alias.columnNames().get(index), type)));
+        }
+        return BoundFrom.of(
+                new BoundQuery(
+                        objects.plan().addColumns(fields),
+                        QueryBinder.nameColumns(alias.columnNames(), Assignment.getColumns(fields))),
+                null,
+                alias.name(),
+                null);
+    }
+
+    private BoundFrom bindCalls(FromItem.Functions item) {
         List<ExpressionNode> nodes =
                 item.calls().stream().flatMap(TableFunctionBinder::expandUnnest).toList();
         String name = ColumnNames.deriveName(nodes.getFirst(), context.subqueryNames);

@@ -9,6 +9,8 @@ import io.livemirror.sql.ast.FromItem.JoinKind;
 import io.livemirror.sql.ast.FromItem.Subquery;
 import io.livemirror.sql.ast.FromItem.Table;
 import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.ast.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +97,7 @@ final class FromParser {
                             join.position());
         }
         if (tokens.accept("rows", "from")) {
-            return parseFunctionSuffix(tokens.readParenthesizedList(expressions::parseExpression));
+            return parseFunctionSuffix(tokens.readParenthesizedList(this::parseRowsFromCall));
         }
         tokens.accept("only");
         if (!tokens.isAtIdentifier()
@@ -123,8 +125,36 @@ final class FromParser {
         return parseFunctionSuffix(List.of(call));
     }
 
+    private ExpressionNode parseRowsFromCall() {
+        ExpressionNode call = expressions.parseExpression();
+        if (tokens.isAt("as")) {
+            throw tokens.createUnsupported("a column definition list inside ROWS FROM");
+        }
+        return call;
+    }
+
     private FromItem parseFunctionSuffix(List<ExpressionNode> calls) {
-        return new Functions(calls, tokens.accept("with", "ordinality"), parseAlias());
+        boolean withOrdinality = tokens.accept("with", "ordinality");
+        int savedIndex = tokens.getIndex();
+        boolean hasKeyword = tokens.accept("as");
+        String name = tokens.isAtIdentifier()
+                ? tokens.readIdentifier()
+                : hasKeyword && calls.getFirst() instanceof ExpressionNode.FunctionCall call
+                        ? call.name().name()
+                        : null;
+        if (name == null
+                || !tokens.isAt("(")
+                || tokens.peekToken(2).is(",")
+                || tokens.peekToken(2).is(")")) {
+            tokens.resetIndex(savedIndex);
+            return new Functions(calls, withOrdinality, parseAlias());
+        }
+        List<String> columnNames = new ArrayList<>();
+        List<TypeName> columnTypes = tokens.readParenthesizedList(() -> {
+            columnNames.add(tokens.readIdentifier());
+            return new TypeParser(tokens).parseType();
+        });
+        return new Functions(calls, withOrdinality, new Alias(name, columnNames, columnTypes));
     }
 
     private @Nullable Alias parseAlias() {
@@ -132,9 +162,7 @@ final class FromParser {
             return null;
         }
         String name = tokens.readIdentifier();
-        if (tokens.isAt("(") && tokens.peekToken(2).kind() == Token.Kind.WORD) {
-            throw tokens.createUnsupported("a column definition list");
-        }
-        return new Alias(name, tokens.readOptionalColumnNames());
+
+        return new Alias(name, tokens.readOptionalColumnNames(), List.of());
     }
 }

@@ -69,19 +69,19 @@ final class TableDefinitionParser {
         String name = tokens.readIdentifier();
         TypeName type = types.parseType();
         boolean notNull = false;
+        String collationName = null;
         ExpressionNode defaultValue = null;
         while (true) {
             if (tokens.accept("not", "null")) {
                 notNull = true;
             } else if (tokens.accept("default")) {
                 defaultValue = expressions.parseArithmetic();
-            } else if (tokens.isAt("generated")
-                    || (tokens.isAt("collate") && !tokens.peekToken(1).text().equals("C"))) {
+            } else if (tokens.isAt("generated")) {
                 throw tokens.createUnsupportedClause("the column clause");
             } else if (tokens.accept("collate")) {
-                tokens.readToken();
+                collationName = tokens.readQualifiedName().name();
             } else if (!tokens.accept("null") && !parseConstraint(name)) {
-                return new ColumnDefinition(name, type, notNull, defaultValue);
+                return new ColumnDefinition(name, type, collationName, notNull, defaultValue);
             }
         }
     }
