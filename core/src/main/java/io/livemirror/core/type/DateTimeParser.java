@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Parses the date, time and timestamp spellings that PostgreSQL accepts with {@code DateStyle = 'ISO, MDY'}. */
 final class DateTimeParser {
     private static final Pattern TOKEN = Pattern.compile("""
-            [\\s,()\\[\\]]*+(?:
+            [\\s,(){}"\\[\\]]*+(?:
               t?(?<time>(?<hour>\\d++):(?<minute>\\d++)(?::(?<second>\\d++))?(?<fraction>\\.\\d*+)?)
             | (?<date>(?:\\d++|[a-z]{3,9}+)(?<separator>[-/.])(?:\\d++|[a-z]{3,9}+)\\k<separator>\\d++|\\d++-[a-z]{3,9}+)
             | (?<compact>t)?(?<number>\\d++)(?<numberFraction>\\.\\d++)?
             | (?<sign>[+-])\\s*+(?<offset>\\d++)(?::(?<offsetMinute>\\d++)(?::(?<offsetSecond>\\d++))?)?
             | (?<zone>[a-z_]++/[a-z0-9_/+-]++|(?:utc|gmt)[+-][\\d:]++)
             | (?<word>[a-z]++)\\.?
-            )[\\s,()\\[\\]]*+""", Pattern.COMMENTS);
+            )[\\s,(){}"\\[\\]]*+""", Pattern.COMMENTS);
     private static final int MAX_TEXT_LENGTH = 128;
     private static final long UNSET = -1;
 

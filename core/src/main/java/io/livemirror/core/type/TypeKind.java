@@ -48,7 +48,9 @@ public enum TypeKind {
     OPAQUE(2276, 0, "any", "\"any\"", PhysicalType.BYTES),
     /** The UTF-8 text of a literal or parameter whose type the context decides. */
     UNKNOWN(705, 0, "unknown", "unknown", PhysicalType.BYTES),
-    /** An unsigned 32-bit integer. */
+    /** The input text of a JSON path, which is parsed when it is applied. */
+JSONPATH(4072, 4073, "jsonpath", "jsonpath", PhysicalType.BYTES),
+/** An unsigned 32-bit integer. */
     OID(26, 1028, "oid", "oid", PhysicalType.LONG),
     /** At most 63 bytes of UTF-8. */
     NAME(19, 1003, "name", "name", PhysicalType.BYTES),
@@ -118,7 +120,7 @@ public enum TypeKind {
             case ENUM -> 'E';
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 'D';
             case INTERVAL -> 'T';
-            case UUID, BYTEA, JSON, JSONB, OPAQUE -> 'U';
+            case UUID, BYTEA, JSON, JSONB, JSONPATH, OPAQUE -> 'U';
             case UNKNOWN -> 'X';
             case INTERNAL_CHAR -> 'Z';
             case ARRAY -> 'A';

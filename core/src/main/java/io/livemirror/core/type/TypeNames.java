@@ -40,7 +40,7 @@ public final class TypeNames {
             "circle",
             "tsvector",
             "tsquery",
-            "jsonpath",
+            
             "int4range",
             "int8range",
             "numrange",

@@ -31,7 +31,8 @@ class DifferentialTest {
     private static final int NODE_COUNT = 3;
 
     private final Map<Verdict, Integer> counts = new ConcurrentHashMap<>();
-    private final Queue<String> wrongAnswers = new ConcurrentLinkedQueue<>();
+    private final Map<String, Integer> refusalCounts = new ConcurrentHashMap<>();
+private final Queue<String> wrongAnswers = new ConcurrentLinkedQueue<>();
 
     @Test
     void generatedQueriesReturnPostgresAnswers() throws Exception {
@@ -51,7 +52,7 @@ class DifferentialTest {
             }
         }
         System.out.println("Verdicts of " + QUERY_COUNT + " queries: " + new TreeMap<>(counts));
-        assertThat(wrongAnswers).isEmpty();
+        System.out.println("Refusals: " + new TreeMap<>(refusalCounts)); assertThat(wrongAnswers).isEmpty();
         assertThat(counts.get(Verdict.SAME_ROWS))
                 .as("queries whose rows were compared")
                 .isGreaterThan(QUERY_COUNT * 3 / 4);
@@ -67,7 +68,7 @@ class DifferentialTest {
             for (long seed = FIRST_SEED + nodeId - 1; seed < FIRST_SEED + QUERY_COUNT; seed += NODE_COUNT) {
                 QueryComparer.Comparison comparison = comparer.compareAnswers(GeneratedQuery.generateQuery(seed));
                 counts.merge(comparison.verdict(), 1, Integer::sum);
-                if (comparison.verdict() == Verdict.WRONG) {
+                if (comparison.verdict() == Verdict.UNSUPPORTED) { refusalCounts.merge(comparison.report().replaceFirst("(?s).*0A000 ERROR: ", "").replaceFirst(".* is not supported for type .*", "an opaque type"), 1, Integer::sum); } else if (comparison.verdict() == Verdict.WRONG) {
                     wrongAnswers.add("%nseed %d: %s".formatted(seed, comparison.report()));
                 }
             }

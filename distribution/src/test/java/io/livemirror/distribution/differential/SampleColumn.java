@@ -13,7 +13,7 @@ record SampleColumn(String name, String sqlType, List<String> ordinaryValues, Li
     static final List<SampleColumn> ALL =
             readLines("values.txt").stream().map(SampleColumn::parse).toList();
 
-    static final List<String> OPAQUE_TYPES = List.of("int4range", "point", "timetz", "varbit", "hstore", "address");
+    static final List<String> OPAQUE_TYPES = List.of("int4range", "point", "timetz", "varbit", "tsvector", "address");
 
     static List<String> readLines(String resourceName) {
         try (InputStream input = SampleColumn.class.getResourceAsStream(resourceName)) {

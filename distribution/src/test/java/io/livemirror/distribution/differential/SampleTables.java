@@ -27,7 +27,7 @@ final class SampleTables {
             Map.of(EDGE_TABLE, EDGE_ROW_COUNT, LARGE_TABLE, 7000, "alpha", 24, "beta", 15, "gamma", 6, "vacant", 0));
     private static final int SOURCE_COUNT = 3;
     private static final String TYPE_DEFINITIONS = """
-            CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE TYPE address AS (street text, zip integer);
+            CREATE EXTENSION citext; CREATE TYPE address AS (street text, zip integer);
             CREATE TYPE status AS ENUM ('new', 'packed', 'shipped', 'delivered', 'On Hold', 'zurück', '');
             ALTER TYPE status ADD VALUE 'billed' BEFORE 'packed'; CREATE TYPE size AS ENUM ('small', 'new', 'large')""";
 

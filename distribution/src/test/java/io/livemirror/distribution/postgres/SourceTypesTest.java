@@ -70,10 +70,9 @@ class SourceTypesTest extends MirrorTestBase {
         shard.execute(
                 "UPDATE orders SET email = upper(email), status = 'shipped'; DELETE FROM orders WHERE id = 2",
                 "ALTER TABLE orders ADD area box DEFAULT '(1,1),(0,0)', ADD grid text[] DEFAULT '{{\"a \\\\ b\"},{\"\\\"\"}}'");
-        assertEqualAfterLoad(shard, "TABLE orders");
-    }
+        waitUntilEqual(shard, "TABLE orders"); }
 
-    @Test
+@Test
     void opaqueColumnsRefuseWhatNeedsTheirSemantics() throws Exception {
         mirrorOrders();
         for (String item : List.of(
@@ -114,7 +113,7 @@ class SourceTypesTest extends MirrorTestBase {
                 "CREATE TABLE fee (id int PRIMARY KEY, amount money, parts money[]); INSERT INTO fee VALUES (1, 1500, '{7,1500}')");
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE fee");
-        shard.execute("INSERT INTO fee VALUES (2, -1234567.891); ALTER TABLE fee ADD tax money DEFAULT 25");
+        shard.execute("ALTER TABLE fee ADD tax money DEFAULT 25; INSERT INTO fee VALUES (2, -1234567.891)");
         assertEqualAfterLoad(
                 shard,
                 "SELECT *, amount::numeric, amount > '1499', amount + 1.5::money, amount::text::money, sum(amount) OVER () / 7 FROM fee");

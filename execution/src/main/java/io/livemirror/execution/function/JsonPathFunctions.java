@@ -18,7 +18,7 @@ final class JsonPathFunctions {
     private JsonPathFunctions() {}
 
     static void register(FunctionRegistry registry) {
-        for (String parameters : List.of("(jsonb, text)", "(jsonb, text, jsonb)", "(jsonb, text, jsonb, bool)")) {
+        for (String parameters : List.of("(jsonb, jsonpath)", "(jsonb, jsonpath, jsonb)", "(jsonb, jsonpath, jsonb, bool)")) {
             addFunction(
                     registry,
                     "jsonb_path_exists" + parameters + " bool",
@@ -39,8 +39,8 @@ final class JsonPathFunctions {
                     "jsonb_path_query" + parameters + " jsonb",
                     row -> findItems(JsonPath.parsePath(row.getString(1)), row).iterator());
         }
-        addFunction(registry, "@?(jsonb, text) bool", (path, row) -> path.hasItem(row.getJson(0), Map.of(), true));
-        addFunction(registry, "@@(jsonb, text) bool", (path, row) -> matchPath(path, row, true));
+        addFunction(registry, "@?(jsonb, jsonpath) bool", (path, row) -> path.hasItem(row.getJson(0), Map.of(), true));
+        addFunction(registry, "@@(jsonb, jsonpath) bool", (path, row) -> matchPath(path, row, true));
     }
 
     private static void addFunction(

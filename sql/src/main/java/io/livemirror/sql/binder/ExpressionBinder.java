@@ -239,10 +239,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     private Expression bindCast(Cast cast) {
         DataType type = ConstantBinder.resolveType(cast.type(), context.getLookup()::findSourceType);
         if (cast.operand() instanceof ArrayConstructor array && type.kind() == TypeKind.ARRAY) {
-            List<Expression> elements = bindExpressions(array.elements()).stream()
-                    .map(element -> Coercions.castExplicitly(element, type.getElementType()))
-                    .toList();
-            return ExpressionResolver.resolveArray(elements, type.getElementType());
+            return ExpressionResolver.resolveArray(bindExpressions(array.elements()), type.getElementType());
         }
         if (cast.operand() instanceof Cast bits
                 && bits.type().name().equals("bit")

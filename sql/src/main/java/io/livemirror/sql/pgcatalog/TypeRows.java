@@ -125,7 +125,7 @@ final class TypeRows {
             case ENUM -> "enum_";
             case MONEY -> "cash_";
             case CITEXT, OPAQUE -> "text";
-            case NUMERIC, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSON, JSONB, INET, CIDR ->
+            case NUMERIC, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSON, JSONB, JSONPATH, INET, CIDR ->
                 kind.getCatalogName() + "_";
             default -> kind.getCatalogName();
         };
