@@ -92,7 +92,9 @@ final class PredicateFormatter {
         return "(" + String.join(" OR ", alternatives) + ")";
     }
 
-    private static String formatRange(String expression, Range range) {
+    private static String formatRange(String column, Range range) {
+        // Trino orders varchar by bytes, whatever collation the column has.
+        String expression = range.getType() instanceof VarcharType ? column + " COLLATE \"C\"" : column;
         List<String> bounds = new ArrayList<>();
         range.getLowValue()
                 .ifPresent(value -> bounds.add(expression

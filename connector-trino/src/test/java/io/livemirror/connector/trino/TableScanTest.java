@@ -24,6 +24,7 @@ class TableScanTest {
             CREATE TABLE item (id bigint PRIMARY KEY, flag boolean, small smallint, whole integer, single real, ratio float8,
               price numeric(7,3), total numeric(30,4), amount numeric, note text, label varchar(8), code char(4), day date,
               clock time, moment timestamp(3), instant timestamptz, span interval, token uuid, payload bytea, raw json, document jsonb);
+            CREATE TABLE account (id integer PRIMARY KEY, email citext, balance money, client inet, tags text[], name text COLLATE "de-x-icu");
             CREATE TABLE "Edge ""Case" (id integer PRIMARY KEY, "Price" numeric(5,1), amount numeric, day date, clock time, instant timestamptz);
             CREATE TABLE twin (id integer PRIMARY KEY, "ID" integer);
             CREATE VIEW summary AS SELECT count(*) AS item_count, array_agg(id ORDER BY id) AS ids FROM item;
@@ -47,6 +48,9 @@ class TableScanTest {
                         "span":"1 mon 2 days","token":"f0e1d2c3-b4a5-4697-8879-6a5b4c3d2e1f","payload":"\\\\x00ff","raw":"[1,  2]","document":"[1,  2]"
                         """),
                 formatInsert("item", "\"id\":2"),
+                formatInsert("account", """
+                        "id":1,"email":"A@b.c","balance":"1500","client":"10.0.0.1","tags":"{cold chain}","name":"Äpfel"
+                        """),
                 formatInsert("Edge \\\"Case", """
                         "id":1,"Price":"NaN","amount":"0.%s","day":"infinity","clock":"24:00:00","instant":"-infinity"
                         """.formatted("1".repeat(2000))));
@@ -56,6 +60,12 @@ class TableScanTest {
                 """));
         ingestRows("next", formatInsert("item", "\"id\":4"));
         mirror.waitUntilTrue("SELECT count(*) = 3 FROM item");
+    }
+
+    @Test
+    void readsOtherTypesAsVarcharWithTrinosOrder() {
+        assertThat(mirror.queryTrino("SELECT * FROM account WHERE email <> 'a@b.c' AND client < '9' AND name > 'z'"))
+                .containsExactly("1|A@b.c|$1,500.00|10.0.0.1|{\"cold chain\"}|Äpfel");
     }
 
     @AfterAll
@@ -149,7 +159,8 @@ class TableScanTest {
     @Test
     void listsTablesAndReadsAViewAcrossSources() {
         assertThat(mirror.queryTrino("SHOW SCHEMAS")).containsExactly("information_schema", "public");
-        assertThat(mirror.queryTrino("SHOW TABLES")).containsExactly("edge \"case", "item", "summary", "twin");
+        assertThat(mirror.queryTrino("SHOW TABLES"))
+                .containsExactly("account", "edge \"case", "item", "summary", "twin");
         assertThat(mirror.queryTrino(
                         "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public'"))
                 .contains("document", "item_count")

@@ -92,7 +92,8 @@ public final class BinaryFormat {
                 TextFormat.parseObject(type, Integer.toUnsignedString(input.getInt()), ZoneOffset.UTC);
             case ARRAY -> readArray(type, input);
             default -> {
-                if ((type.kind() == TypeKind.JSONB || type.kind() == TypeKind.JSONPATH) && input.get() != JSONB_VERSION) {
+                if ((type.kind() == TypeKind.JSONB || type.kind() == TypeKind.JSONPATH)
+                        && input.get() != JSONB_VERSION) {
                     throw createInvalid(type);
                 }
                 byte[] text = readBytes(input, input.remaining());
@@ -212,7 +213,8 @@ public final class BinaryFormat {
                         Long.BYTES);
             case CHAR -> Values.toBytes(TypeModifiers.addPadding(type, (String) value));
             case INTERNAL_CHAR -> Arrays.copyOf(Values.toBytes(value), 1);
-            case JSONB, JSONPATH -> addJsonbVersion(Values.toBytes(TextFormat.formatObject(type, value, ZoneOffset.UTC)));
+            case JSONB, JSONPATH ->
+                addJsonbVersion(Values.toBytes(TextFormat.formatObject(type, value, ZoneOffset.UTC)));
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
                 formatInteger(((ObjectIdentifier) value).oid(), Integer.BYTES);
             case ARRAY -> formatArray(type.getElementType(), (List<?>) value);

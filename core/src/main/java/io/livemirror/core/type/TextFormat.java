@@ -111,7 +111,8 @@ public final class TextFormat {
                         .insert(8, '-')
                         .toString();
             case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
-            case JSONB -> ((JsonValue) value).format(); case JSONPATH -> throw LivemirrorException.createUnsupported("the output of a jsonpath value");
+            case JSONB -> ((JsonValue) value).format();
+            case JSONPATH -> throw LivemirrorException.createUnsupported("the output of a jsonpath value");
             case MONEY -> MoneyFormat.fromType(type).formatAmount((Money) value);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> ((ObjectIdentifier) value).name();
             case ARRAY ->

@@ -49,8 +49,8 @@ public enum TypeKind {
     /** The UTF-8 text of a literal or parameter whose type the context decides. */
     UNKNOWN(705, 0, "unknown", "unknown", PhysicalType.BYTES),
     /** The input text of a JSON path, which is parsed when it is applied. */
-JSONPATH(4072, 4073, "jsonpath", "jsonpath", PhysicalType.BYTES),
-/** An unsigned 32-bit integer. */
+    JSONPATH(4072, 4073, "jsonpath", "jsonpath", PhysicalType.BYTES),
+    /** An unsigned 32-bit integer. */
     OID(26, 1028, "oid", "oid", PhysicalType.LONG),
     /** At most 63 bytes of UTF-8. */
     NAME(19, 1003, "name", "name", PhysicalType.BYTES),

@@ -40,7 +40,6 @@ public final class TypeNames {
             "circle",
             "tsvector",
             "tsquery",
-            
             "int4range",
             "int8range",
             "numrange",

@@ -32,7 +32,7 @@ class DifferentialTest {
 
     private final Map<Verdict, Integer> counts = new ConcurrentHashMap<>();
     private final Map<String, Integer> refusalCounts = new ConcurrentHashMap<>();
-private final Queue<String> wrongAnswers = new ConcurrentLinkedQueue<>();
+    private final Queue<String> wrongAnswers = new ConcurrentLinkedQueue<>();
 
     @Test
     void generatedQueriesReturnPostgresAnswers() throws Exception {
@@ -52,7 +52,8 @@ private final Queue<String> wrongAnswers = new ConcurrentLinkedQueue<>();
             }
         }
         System.out.println("Verdicts of " + QUERY_COUNT + " queries: " + new TreeMap<>(counts));
-        System.out.println("Refusals: " + new TreeMap<>(refusalCounts)); assertThat(wrongAnswers).isEmpty();
+        System.out.println("Refusals: " + new TreeMap<>(refusalCounts));
+        assertThat(wrongAnswers).isEmpty();
         assertThat(counts.get(Verdict.SAME_ROWS))
                 .as("queries whose rows were compared")
                 .isGreaterThan(QUERY_COUNT * 3 / 4);
@@ -68,8 +69,17 @@ private final Queue<String> wrongAnswers = new ConcurrentLinkedQueue<>();
             for (long seed = FIRST_SEED + nodeId - 1; seed < FIRST_SEED + QUERY_COUNT; seed += NODE_COUNT) {
                 QueryComparer.Comparison comparison = comparer.compareAnswers(GeneratedQuery.generateQuery(seed));
                 counts.merge(comparison.verdict(), 1, Integer::sum);
-                if (comparison.verdict() == Verdict.UNSUPPORTED) { refusalCounts.merge(comparison.report().replaceFirst("(?s).*0A000 ERROR: ", "").replaceFirst(".* is not supported for type .*", "an opaque type"), 1, Integer::sum); } else if (comparison.verdict() == Verdict.WRONG) {
+                if (comparison.verdict() == Verdict.UNSUPPORTED) {
+                    refusalCounts.merge(
+                            comparison
+                                    .report()
+                                    .replaceFirst("(?s).*0A000 ERROR: ", "")
+                                    .replaceFirst(".* is not supported for type .*", "an opaque type"),
+                            1,
+                            Integer::sum);
+                } else if (comparison.verdict() == Verdict.WRONG) {
                     wrongAnswers.add("%nseed %d: %s".formatted(seed, comparison.report()));
+                    System.out.println("Seed " + seed + " differs: " + comparison.report());
                 }
             }
         }

@@ -128,12 +128,14 @@ final class ExpressionGenerator {
         List<Variable> variables = scope.stream()
                 .filter(variable -> variable.type().equals(column.name()))
                 .toList();
-        if (!variables.isEmpty() && random.nextInt(4) > 0) {
+        // A literal of an opaque type is refused, which would leave the rest of its query untested.
+        boolean isOpaque = SampleColumn.OPAQUE_TYPES.contains(column.name()) && mode != Mode.MISTYPED;
+        if (!variables.isEmpty() && (isOpaque || random.nextInt(4) > 0)) {
             return selectOne(variables).sql();
         }
         String value =
                 selectOne(mode == Mode.SAFE || random.nextBoolean() ? column.ordinaryValues() : column.allValues());
-        String literal = random.nextInt(25) == 0 ? "NULL" : SampleColumn.quoteText(value);
+        String literal = isOpaque || random.nextInt(25) == 0 ? "NULL" : SampleColumn.quoteText(value);
         return mode == Mode.MISTYPED && random.nextBoolean() ? literal : "(" + literal + "::" + column.sqlType() + ")";
     }
 }

@@ -70,9 +70,10 @@ class SourceTypesTest extends MirrorTestBase {
         shard.execute(
                 "UPDATE orders SET email = upper(email), status = 'shipped'; DELETE FROM orders WHERE id = 2",
                 "ALTER TABLE orders ADD area box DEFAULT '(1,1),(0,0)', ADD grid text[] DEFAULT '{{\"a \\\\ b\"},{\"\\\"\"}}'");
-        waitUntilEqual(shard, "TABLE orders"); }
+        waitUntilEqual(shard, "TABLE orders");
+    }
 
-@Test
+    @Test
     void opaqueColumnsRefuseWhatNeedsTheirSemantics() throws Exception {
         mirrorOrders();
         for (String item : List.of(

@@ -18,7 +18,8 @@ final class JsonPathFunctions {
     private JsonPathFunctions() {}
 
     static void register(FunctionRegistry registry) {
-        for (String parameters : List.of("(jsonb, jsonpath)", "(jsonb, jsonpath, jsonb)", "(jsonb, jsonpath, jsonb, bool)")) {
+        for (String parameters :
+                List.of("(jsonb, jsonpath)", "(jsonb, jsonpath, jsonb)", "(jsonb, jsonpath, jsonb, bool)")) {
             addFunction(
                     registry,
                     "jsonb_path_exists" + parameters + " bool",

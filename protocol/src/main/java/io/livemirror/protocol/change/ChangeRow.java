@@ -101,6 +101,15 @@ public final class ChangeRow {
         roundedColumns.set(columnIndex, RoundingDetector.isRounded(getType(columnIndex), text));
     }
 
+    /** Like {@link #setText}, but takes a value that is stored as text as it is, without its type's locale or labels. */
+    public void setStoredText(int columnIndex, String text) {
+        if (getType(columnIndex).getStoredType().equals(DataType.TEXT)) {
+            setBytes(columnIndex, TextFormat.parseBytes(DataType.TEXT, text, ZoneOffset.UTC));
+        } else {
+            setText(columnIndex, text);
+        }
+    }
+
     /** Returns bytes that are equal for two rows if their primary key columns were set to the same values. */
     public byte[] encodeKey() {
         ByteArrayOutputStream key = new ByteArrayOutputStream();

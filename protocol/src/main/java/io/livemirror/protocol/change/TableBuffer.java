@@ -44,7 +44,7 @@ final class TableBuffer {
             if (column.defaultText() == null) {
                 defaults.setNull(columnIndex);
             } else {
-                defaults.setText(columnIndex, column.defaultText());
+                defaults.setStoredText(columnIndex, column.defaultText());
             }
         }
     }

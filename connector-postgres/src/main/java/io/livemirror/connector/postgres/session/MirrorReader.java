@@ -101,7 +101,7 @@ public final class MirrorReader {
                     row.setNull(columnIndexes[index]);
                 } else {
                     byte[] text = TextFormat.format(types.get(index).getStoredType(), column, rowIndex, ZoneOffset.UTC);
-                    row.setText(columnIndexes[index], new String(text, StandardCharsets.UTF_8));
+                    row.setStoredText(columnIndexes[index], new String(text, StandardCharsets.UTF_8));
                 }
             }
             consumer.accept(row);

@@ -1,8 +1,12 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
 import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
+import io.livemirror.connector.postgres.schema.TextColumnMigration;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.PositionReporter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
@@ -10,6 +14,7 @@ import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -113,6 +118,7 @@ public final class SourceSession {
     }
 
     private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
+        migrateTextColumns(log.getPosition().stateId());
         SourceConnection control = connect(Purpose.CONTROL);
         StreamOpener streamOpener = new StreamOpener(context, scope, log, control);
         opener = streamOpener;
@@ -142,6 +148,25 @@ public final class SourceSession {
         scope.startThread(context.formatThreadName("locks"), this::watchLocks);
         scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
         new StreamApplier(context, followed, watcher, scope, start.stream()).applyStream();
+    }
+
+    private void migrateTextColumns(long stateId) throws IOException {
+        if (stateId == 0) {
+            return;
+        }
+        MappingState state;
+        try {
+            state = context.store().readState(stateId);
+        } catch (NoSuchFileException _) {
+            // StreamOpener repairs or reports a missing state.
+            return;
+        }
+        Catalog catalog = context.catalogs().getCatalog();
+        CatalogEditor trial = new CatalogEditor(catalog);
+        TextColumnMigration.markColumns(state, trial);
+        if (trial.build().version() != catalog.version()) {
+            context.catalogs().update(editor -> TextColumnMigration.markColumns(state, editor));
+        }
     }
 
     private void watchSource(SchemaWatcher watcher, LogWriter log, long firstLsn)
