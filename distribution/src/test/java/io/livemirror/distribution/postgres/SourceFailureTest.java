@@ -137,22 +137,23 @@ class SourceFailureTest extends MirrorTestBase {
         }
     }
 
-    @Test
-    void copiedClusterTouchesOnlyItsOwnSlot() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiedClusterTouchesOnlyItsOwnSlot(boolean isFromBackup) throws Exception {
         startMirroring(18);
         List<String> originalSlots = shard.queryRows(LIST_SLOTS);
         String leaderNodeId = queryStatus(shard, "leader_node_id");
         String listSenders = LIST_SLOTS.replace("slot_name", "active_pid");
         List<String> senderPids = shard.queryRows(listSenders);
         Path directory = Files.createTempDirectory("livemirror-copy");
-        Commands.run(
-                        new ProcessBuilder(
-                                "cp",
-                                "-a",
-                                cluster.getDirectory().resolve("objects").toString(),
-                                directory.toString()),
-                        "")
-                .requireSuccess();
+        if (isFromBackup) {
+            String backups = directory.resolve("backups").toString();
+            Commands.runLivemirror("backup", "--server", "127.0.0.1:" + cluster.getNode(1).httpPort(), "--to", backups).requireSuccess();
+            Commands.runLivemirror("restore", "--from", backups, "--to", directory.resolve("objects").toString()).requireSuccess();
+        } else {
+            String objects = cluster.getDirectory().resolve("objects").toString();
+            Commands.run(new ProcessBuilder("cp", "-a", objects, directory.toString()), "").requireSuccess();
+        }
         try (TestCluster copy = new TestCluster(directory, 3, "1g")) {
             assertThat(copy.queryRows("SELECT state, error FROM system.sources").getFirst())
                     .startsWith("paused|")
