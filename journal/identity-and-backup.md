@@ -13,7 +13,7 @@ the planner and the readiness check waiting for each other. Each was reproduced 
 | --- | --- |
 | Keep all | 339 MB after 500 `CREATE TABLE` statements, and every old password |
 | Delete them after a delay | A stale node finds no next version and creates it again. Rejected by reasoning. |
-| Overwrite each with 8 bytes | Chosen. Put-if-absent stays exact, and a tombstone at the end proves that the newest version is missing. |
+| Overwrite each with 8 bytes | Chosen: 1.4 MB after 500 tables of 20 columns. Put-if-absent stays exact, and a tombstone at the end proves that the newest version is missing. |
 
 The store then has one copy of the catalog, so every node keeps one on its disk. Random ids of the last 256 versions tell
 an older catalog from one with another history.

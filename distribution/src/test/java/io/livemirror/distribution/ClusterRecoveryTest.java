@@ -67,42 +67,28 @@ class ClusterRecoveryTest {
 
         Files.delete(directory.resolve("objects"));
         assertThat(listObjects("catalog")).isEqualTo(expectedObjects);
-        assertAllRows(cluster);
+        assertAllRows();
     }
 
     @Test
     @Order(2)
-    void clusterOnACopyOfTheObjectStoreIsIndependent() throws Exception {
-        Path directory = Files.createTempDirectory("livemirror-test");
-        copyDirectory(getObjectDirectory(), directory.resolve("objects"));
-        try (TestCluster copy = new TestCluster(directory, 1, "1g")) {
-            assertThat(recoverSources(copy, 1, "--lost-nodes", "2,3").requireSuccess())
-                    .contains("from checkpoint");
-            assertAllRows(copy);
-            copy.execute("DROP SOURCE shard");
-        }
-        assertAllRows(cluster);
-    }
-
-    @Test
-    @Order(3)
     void recoveryTakesTheLongestLogAndDoesNotIgnoreAStoppedNode() throws Exception {
         cluster.getProcesses().killNode(3);
         sendTransactions("parcel", 10);
         cluster.getProcesses().kill();
         eraseDisks(1);
         cluster.getProcesses().startNode(3);
-        assertThat(recoverSources(cluster, 3).requireFailure()).contains("--lost-nodes 1,2");
+        assertThat(recoverSources(3).requireFailure()).contains("--lost-nodes 1,2");
 
         cluster.getProcesses().startNode(2);
-        assertThat(recoverSources(cluster, 3).requireSuccess())
+        assertThat(recoverSources(3).requireSuccess())
                 .contains("from the log of node 2", "No saved transaction is lost");
         cluster.startStoppedNodes();
-        assertAllRows(cluster);
+        assertAllRows();
     }
 
     @Test
-    @Order(4)
+    @Order(3)
     void erasedDisksRefuseQueriesAndKeepTheCheckpoint() throws Exception {
         cluster.getProcesses().kill();
         List<Path> expectedObjects = listObjects("sources");
@@ -117,15 +103,15 @@ class ClusterRecoveryTest {
                 .contains("livemirror admin recover");
         assertThat(listObjects("sources")).isEqualTo(expectedObjects);
 
-        assertThat(recoverSources(cluster, 2).requireSuccess()).contains("from checkpoint", "send again from sequence");
+        assertThat(recoverSources(2).requireSuccess()).contains("from checkpoint", "send again from sequence");
         waitUntil(() -> assertThat(cluster.queryRows("SELECT count(*) FROM parcel WHERE id <= 10"))
                 .containsExactly("10"));
         cluster.ingest("shard", formatTransactions("parcel", 11, sequence)).requireSuccess();
-        assertAllRows(cluster);
+        assertAllRows();
     }
 
     @Test
-    @Order(5)
+    @Order(4)
     void removedCatalogVersionIsRestoredAndItsIdsAreNotReused() throws Exception {
         cluster.execute("CREATE TABLE secret (id bigint PRIMARY KEY)");
         sendTransactions("secret", 1);
@@ -139,18 +125,18 @@ class ClusterRecoveryTest {
     }
 
     @Test
-    @Order(6)
+    @Order(5)
     void runningNodesRepairTheCatalogForANodeWithAnEmptyDisk() throws Exception {
         cluster.getProcesses().killNode(3);
         eraseDisks(3);
         Files.write(listObjects("catalog").getLast(), new byte[100]);
         cluster.startStoppedNodes();
 
-        assertAllRows(cluster);
+        assertAllRows();
     }
 
     @Test
-    @Order(7)
+    @Order(6)
     void oldCopyOfTheWholeObjectStoreIsCompletedByTheSender(@TempDir Path directory) throws Exception {
         cluster.getProcesses().kill();
         copyDirectory(getObjectDirectory(), directory.resolve("objects"));
@@ -164,15 +150,14 @@ class ClusterRecoveryTest {
         copyDirectory(directory.resolve("objects"), getObjectDirectory());
         cluster.startStoppedNodes();
 
-        assertThat(recoverSources(cluster, 1, "--from-checkpoint").requireSuccess())
-                .contains("from checkpoint");
+        assertThat(recoverSources(1, "--from-checkpoint").requireSuccess()).contains("from checkpoint");
         cluster.ingest("shard", formatTransactions("parcel", 11, sequence)).requireSuccess();
-        assertAllRows(cluster);
+        assertAllRows();
         assertThat(cluster.queryRows("SELECT id FROM later")).isEmpty();
     }
 
     @Test
-    @Order(8)
+    @Order(7)
     void survivorThatOnlyHeldTheLogServesAndGetsNewPeers() throws Exception {
         String servingNodeIds =
                 cluster.queryRows("SELECT serving_node_ids FROM system.sources").getFirst();
@@ -186,34 +171,34 @@ class ClusterRecoveryTest {
             eraseDisks(Integer.parseInt(nodeId));
         }
 
-        recoverSources(cluster, survivorId, "--lost-nodes", String.join(",", lostNodeIds))
+        recoverSources(survivorId, "--lost-nodes", String.join(",", lostNodeIds))
                 .requireSuccess();
         sendTransactions("parcel", 1);
         waitUntil(() ->
                 assertThat(cluster.queryRows("SELECT max(id) FROM parcel")).containsExactly(Long.toString(sequence)));
         cluster.startStoppedNodes();
-        assertAllRows(cluster);
+        assertAllRows();
     }
 
     /** Waits until every node holds the log and is ready, and checks the rows. */
-    private void assertAllRows(TestCluster target) throws Exception {
-        for (NodeStatus node : target.getProcesses().getStatus()) {
-            waitUntil(() -> assertThat(target.queryRows("SELECT log_node_ids FROM system.sources")
+    private void assertAllRows() throws Exception {
+        for (NodeStatus node : cluster.getProcesses().getStatus()) {
+            waitUntil(() -> assertThat(cluster.queryRows("SELECT log_node_ids FROM system.sources")
                             .getFirst())
                     .contains(Integer.toString(node.id())));
         }
-        for (NodeStatus node : target.getProcesses().getStatus()) {
+        for (NodeStatus node : cluster.getProcesses().getStatus()) {
             waitUntil(() -> assertThat(Credentials.INSECURE
                             .sendHttpRequest("127.0.0.1:" + node.httpPort(), "/health/ready", null)
                             .statusCode())
                     .isEqualTo(200));
         }
-        waitUntil(() -> assertThat(target.queryRows("SELECT count(*), max(id) FROM parcel"))
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT count(*), max(id) FROM parcel"))
                 .containsExactly(sequence + "|" + sequence));
     }
 
-    private static CommandResult recoverSources(TestCluster target, int nodeId, String... options) throws IOException {
-        String server = "127.0.0.1:" + target.getNode(nodeId).httpPort();
+    private CommandResult recoverSources(int nodeId, String... options) throws IOException {
+        String server = "127.0.0.1:" + cluster.getNode(nodeId).httpPort();
         return Commands.runLivemirror(
                 Stream.concat(Stream.of("admin", "recover", "--server", server), Stream.of(options))
                         .toArray(String[]::new));

@@ -148,11 +148,24 @@ class SourceFailureTest extends MirrorTestBase {
         Path directory = Files.createTempDirectory("livemirror-copy");
         if (isFromBackup) {
             String backups = directory.resolve("backups").toString();
-            Commands.runLivemirror("backup", "--server", "127.0.0.1:" + cluster.getNode(1).httpPort(), "--to", backups).requireSuccess();
-            Commands.runLivemirror("restore", "--from", backups, "--to", directory.resolve("objects").toString()).requireSuccess();
+            Commands.runLivemirror(
+                            "backup",
+                            "--server",
+                            "127.0.0.1:" + cluster.getNode(1).httpPort(),
+                            "--to",
+                            backups)
+                    .requireSuccess();
+            Commands.runLivemirror(
+                            "restore",
+                            "--from",
+                            backups,
+                            "--to",
+                            directory.resolve("objects").toString())
+                    .requireSuccess();
         } else {
             String objects = cluster.getDirectory().resolve("objects").toString();
-            Commands.run(new ProcessBuilder("cp", "-a", objects, directory.toString()), "").requireSuccess();
+            Commands.run(new ProcessBuilder("cp", "-a", objects, directory.toString()), "")
+                    .requireSuccess();
         }
         try (TestCluster copy = new TestCluster(directory, 3, "1g")) {
             assertThat(copy.queryRows("SELECT state, error FROM system.sources").getFirst())

@@ -27,7 +27,8 @@ final class NodeTurnover {
                 drainNode(scheduler.drawElement(listRunningNodes()));
             }
             scheduler.runUntil(this::hasMoveInProgress, 5 * Scheduler.SECOND);
-            scheduler.runFor(scheduler.random.nextLong(scheduler.drawElement(List.of(10, 200, 4_000)) * Scheduler.MILLISECOND));
+            scheduler.runFor(
+                    scheduler.random.nextLong(scheduler.drawElement(List.of(10, 200, 4_000)) * Scheduler.MILLISECOND));
             loseNodes(scheduler.drawChance(0.6) ? 1 : 2 + scheduler.random.nextInt(2));
             if (scheduler.drawChance(0.4)) {
                 SimulatedNode restarted = scheduler.drawElement(listRunningNodes());
