@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.io.Disk;
@@ -18,7 +19,7 @@ import io.livemirror.core.vector.Vectors;
 import io.livemirror.distribution.fixture.TestS3;
 import io.livemirror.distribution.fixture.Waits;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.objectstore.PartialMapping.Download;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.objectstore.S3ObjectStore;
 import io.livemirror.objectstore.S3Settings;
 import io.livemirror.storage.memory.MemoryBudget;
@@ -29,8 +30,8 @@ import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.SpillDirectory;
 import io.livemirror.storage.object.UploadTerm;
 import io.livemirror.storage.rowgroup.FileData;
-import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import java.io.IOException;
@@ -75,6 +76,9 @@ class ObjectCacheTest {
 
     private static final List<ObjectName> names = new ArrayList<>();
     private static final UploadTerm term = new UploadTerm(1);
+    /** Smaller than one column, so that every scan reads the cache. */
+    private static final BufferPool POOL = new BufferPool(0, () -> 0);
+
     private static TestS3 server;
     private static SpillDirectory spills;
     private static ObjectStore uploadStore;
@@ -139,7 +143,7 @@ class ObjectCacheTest {
     @Test
     void keepsTheColumnsOfAnOpenReaderWhoseRowGroupHasBeenFreed() throws IOException {
         openFiles(FILE_BYTES, names);
-        try (RowData reader = groups.getFirst().openData()) {
+        try (RowReader reader = groups.getFirst().openData()) {
             var block = reader.findColumn(1).getBlock(0);
             groups.set(0, openFile(names.get(1))).releaseResources();
             IntStream.range(1, FILE_COUNT).forEach(fileIndex -> assertColumn(fileIndex, 0));
@@ -198,7 +202,7 @@ class ObjectCacheTest {
         uploadStore.put("large", MemorySegment.ofArray(content));
         store = createStore(server.getSettings().endpoint(), FILE_BYTES);
         try (Arena arena = Arena.ofConfined()) {
-            assertThat(store.map("large", arena).mismatch(MemorySegment.ofArray(content)))
+            assertThat(ObjectStoreTest.readObject(store, "large", arena).mismatch(MemorySegment.ofArray(content)))
                     .isEqualTo(-1);
         }
     }
@@ -222,7 +226,8 @@ class ObjectCacheTest {
         mock.start();
         store = createStore(URI.create("http://127.0.0.1:" + mock.getAddress().getPort()), FILE_BYTES);
         try (Arena arena = Arena.ofConfined()) {
-            assertThat(store.map("object", arena).toArray(JAVA_BYTE)).isEqualTo(content);
+            assertThat(ObjectStoreTest.readObject(store, "object", arena).toArray(JAVA_BYTE))
+                    .isEqualTo(content);
             assertThat(requestCount).hasValue(3);
         } finally {
             mock.stop(0);
@@ -252,13 +257,13 @@ class ObjectCacheTest {
 
     private RowGroup openFile(ObjectName name) throws IOException {
         FileData file = FileData.openObject(
-                new SourceObjects(store, spills, new ObjectReferences(), 1), name, Download.BACKGROUND);
+                new SourceObjects(store, spills, new ObjectReferences(), POOL, 1), name, Caching.BACKGROUND);
         return RowGroup.createForFile(file, 0, ROW_COUNT, 0, null);
     }
 
     private void assertColumn(int fileIndex, int columnIndex) {
         VectorBuffer values = new VectorBuffer(DataType.BIGINT);
-        try (RowData reader = groups.get(fileIndex).openData()) {
+        try (RowReader reader = groups.get(fileIndex).openData()) {
             reader.findColumn(columnIndex + 1).decodeRange(0, ROW_COUNT, values);
         }
         assertThat(((LongVector) values.toVector()).values()).startsWith(createValues(fileIndex, columnIndex));
@@ -277,7 +282,7 @@ class ObjectCacheTest {
     }
 
     private static ObjectName uploadFile(int fileIndex) throws IOException {
-        SourceObjects objects = new SourceObjects(uploadStore, spills, new ObjectReferences(), 1);
+        SourceObjects objects = new SourceObjects(uploadStore, spills, new ObjectReferences(), POOL, 1);
         try (MemoryBudget budget = new MemoryBudget(64 << 20, Runnable::run);
                 WriteBuffer buffer = new WriteBuffer(SCHEMA, budget);
                 ObjectOutput output = objects.createOutput()) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.distribution.fixture.TestS3;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.MemoryObjectStore;
@@ -18,6 +19,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,13 +51,14 @@ class ObjectStoreTest {
                     large.secretAccessKey(),
                     2500);
             try (ObjectStore writer = new S3ObjectStore(large, directory.resolve("writer"));
-                    ObjectStore reader = new S3ObjectStore(small, directory.resolve("reader"));
-                    Arena inUse = Arena.ofConfined()) {
+                    ObjectStore reader = new S3ObjectStore(small, directory.resolve("reader"))) {
                 checkContract(writer, reader);
+                List<ReadableFile> files = new ArrayList<>();
                 for (int index = 0; index < 5; index++) {
                     writer.put("cached/" + index, MemorySegment.ofArray(new byte[1000]));
-                    try (Arena released = Arena.ofConfined()) {
-                        reader.map("cached/" + index, index == 0 ? inUse : released);
+                    files.add(reader.open("cached/" + index, ObjectStore.Caching.IMMEDIATE));
+                    if (index > 0) {
+                        files.getLast().close();
                     }
                 }
                 assertThat(directory.resolve("reader/cached").toFile().list()).containsExactlyInAnyOrder("0", "4");
@@ -82,10 +86,16 @@ class ObjectStoreTest {
         new Random(1).nextBytes(content);
         try (Arena arena = Arena.ofShared()) {
             writer.put("a/b/large", arena.allocateFrom(JAVA_BYTE, content));
-            MemorySegment mapping = reader.map("a/b/large", arena);
+            assertThat(readObject(reader, "a/b/large", arena).mismatch(MemorySegment.ofArray(content)))
+                    .isEqualTo(-1);
+            try (ReadableFile uncached = reader.open("a/b/large", ObjectStore.Caching.NONE)) {
+                MemorySegment tail = arena.allocate(uncached.getByteSize() - 100);
+                uncached.readBytes(100, tail);
+                assertThat(tail.mismatch(MemorySegment.ofArray(content).asSlice(100)))
+                        .isEqualTo(-1);
+            }
             reader.delete("a/b/large");
-            assertThat(mapping.mismatch(MemorySegment.ofArray(content))).isEqualTo(-1);
-            assertThatThrownBy(() -> reader.map("a/b/large", arena)).isInstanceOf(NoSuchFileException.class);
+            assertThatThrownBy(() -> readObject(reader, "a/b/large", arena)).isInstanceOf(NoSuchFileException.class);
             assertThatThrownBy(() -> writer.get("a/b/large")).isInstanceOf(NoSuchFileException.class);
         }
         long createdCount = IntStream.range(0, 2 * LISTED_KEY_COUNT)
@@ -104,6 +114,14 @@ class ObjectStoreTest {
             return store.putIfAbsent(key, MemorySegment.ofArray(new byte[] {1}));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    static MemorySegment readObject(ObjectStore store, String key, Arena arena) throws IOException {
+        try (ReadableFile file = store.open(key, ObjectStore.Caching.IMMEDIATE)) {
+            MemorySegment content = arena.allocate(file.getByteSize());
+            file.readBytes(0, content);
+            return content;
         }
     }
 }

@@ -1,27 +1,31 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.LocalFile;
+import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Map;
 
-/** Which chunks of one object are in its local file, and which of them its mappings need. Thread-safe. */
+/** Which chunks of one object are in its local file, and which of them its readers need. Thread-safe. */
 final class CachedObject {
     static final int CHUNK_BYTES = 1 << 16;
 
     final String key;
     final long size;
     final CacheFile file;
+    final LocalFile reader;
     private final BitSet presentChunks = new BitSet();
     private final BitSet fetchingChunks = new BitSet();
-    /** The chunks that a reader may have verified, and may be reading. */
+    /** The chunks that a reader has asked for. */
     private final BitSet requestedChunks = new BitSet();
 
-    private final List<Use> uses = new ArrayList<>();
-    private volatile int generation;
+    private final Map<ReadableFile, Long> retainedStarts = new HashMap<>(2);
+    private int readCount;
+
     private volatile long lastUseTime;
 
     /** The byte range of consecutive chunks. */
@@ -31,14 +35,12 @@ final class CachedObject {
         }
     }
 
-    /** One mapping, which lasts as long as its scope. Its bytes from {@code evictableEnd} on are never evicted. */
-    private record Use(MemorySegment.Scope scope, long evictableEnd, BooleanSupplier hasReaders) {}
-
     /** The file has the bytes from {@code presentStart} on. */
     CachedObject(String key, long size, CacheFile file, long presentStart) {
         this.key = key;
         this.size = size;
         this.file = file;
+        reader = new LocalFile(file::getPath, size, () -> {});
         presentChunks.set(countChunks(presentStart), countChunks(size));
     }
 
@@ -48,10 +50,6 @@ final class CachedObject {
 
     private Range toRange(int startChunk, int endChunk) {
         return new Range((long) startChunk * CHUNK_BYTES, Math.min(size, (long) endChunk * CHUNK_BYTES));
-    }
-
-    int getGeneration() {
-        return generation;
     }
 
     long getLastUseTime() {
@@ -71,38 +69,42 @@ final class CachedObject {
         return (long) presentChunks.cardinality() * CHUNK_BYTES - paddingBytes;
     }
 
-    /** Records what the mapping in {@code scope} needs, in place of what it needed before. */
-    synchronized void putUse(MemorySegment.Scope scope, long evictableEnd, BooleanSupplier hasReaders) {
-        uses.removeIf(use -> use.scope().equals(scope) || !use.scope().isAlive());
-        uses.add(new Use(scope, evictableEnd, hasReaders));
+    /** Records an open handle, which keeps the bytes from {@code retainedStart} on from being evicted. */
+    synchronized void putHandle(ReadableFile handle, long retainedStart) {
+        retainedStarts.put(handle, retainedStart);
     }
 
-    synchronized void removeEndedUses() {
-        uses.removeIf(use -> !use.scope().isAlive());
+    synchronized void removeHandle(ReadableFile handle) {
+        retainedStarts.remove(handle);
+        if (retainedStarts.isEmpty()) {
+            reader.closeDescriptor();
+        }
     }
 
-    synchronized boolean isMapped() {
-        removeEndedUses();
-        return !uses.isEmpty();
+    /** No requested chunk is evicted while a read is in progress. */
+    synchronized void addReads(int count) {
+        readCount += count;
     }
 
-    /** Returns whether the object is mapped, or a fetch for a mapping that has ended can still add chunks. */
+    synchronized boolean isOpen() {
+        return !retainedStarts.isEmpty();
+    }
+
+    /** Returns whether the object is open, or a fetch for a closed handle can still add chunks. */
     synchronized boolean isInUse() {
-        return isMapped() || !fetchingChunks.isEmpty();
+        return isOpen() || !fetchingChunks.isEmpty();
     }
 
     /**
      * Returns the next absent ranges that a reader of the bytes from {@code start} to {@code end} must fetch, or none once
      * all are present. It waits for the chunks that other threads are fetching. Each range is passed to {@link #endFetch}.
      */
-    synchronized List<Range> beginRead(long start, long end, long readAheadEnd, int maxRangeBytes, int maxRangeCount)
+    synchronized List<Range> beginRead(long start, long end, int maxRangeBytes, int maxRangeCount)
             throws InterruptedIOException {
-        int startChunk = (int) (start / CHUNK_BYTES);
-        requestedChunks.set(startChunk, countChunks(end));
-        while (presentChunks.nextClearBit(startChunk) < countChunks(end)) {
-            List<Range> ranges = claimRanges(start, end, readAheadEnd, maxRangeBytes, maxRangeCount);
+        while (!requestChunks(start, end)) {
+            List<Range> ranges = claimRanges(start, end, maxRangeBytes, maxRangeCount);
             if (!ranges.isEmpty()) {
-                requestedChunks.set(startChunk, countChunks(ranges.getLast().end()));
+
                 return ranges;
             }
             try {
@@ -116,11 +118,10 @@ final class CachedObject {
     }
 
     /** Like {@link #beginRead}, but for bytes that nobody needs yet, and without waiting. */
-    synchronized List<Range> claimRanges(
-            long start, long end, long readAheadEnd, int maxRangeBytes, int maxRangeCount) {
+    synchronized List<Range> claimRanges(long start, long end, int maxRangeBytes, int maxRangeCount) {
         BitSet takenChunks = (BitSet) presentChunks.clone();
         takenChunks.or(fetchingChunks);
-        takenChunks.set(countChunks(Math.max(end, readAheadEnd)));
+        takenChunks.set(countChunks(end));
         List<Range> ranges = new ArrayList<>();
         int chunk = takenChunks.nextClearBit((int) (start / CHUNK_BYTES));
         while (chunk < countChunks(end) && ranges.size() < maxRangeCount) {
@@ -146,15 +147,17 @@ final class CachedObject {
     }
 
     /**
-     * Frees the chunks that all mappings allow to be evicted, and returns their bytes. Those that have been requested are
+     * Frees the chunks that all handles allow to be evicted, and returns their bytes. Those that have been requested are
      * freed only if {@code includesRequested} is true and the object has no reader.
      */
     synchronized long evictChunks(boolean includesRequested) throws IOException {
-        long evictableEnd =
-                isMapped() ? uses.stream().mapToLong(Use::evictableEnd).min().orElseThrow() : 0;
+        long evictableEnd = retainedStarts.values().stream()
+                .mapToLong(Long::longValue)
+                .min()
+                .orElse(0);
         int endChunk = (int) (evictableEnd / CHUNK_BYTES);
         BitSet victims = presentChunks.get(0, endChunk);
-        if (includesRequested && !victims.isEmpty() && excludeReaders()) {
+        if (includesRequested && readCount == 0) {
             requestedChunks.clear(0, endChunk);
         }
         victims.andNot(requestedChunks);
@@ -168,20 +171,9 @@ final class CachedObject {
         return freedBytes;
     }
 
-    /**
-     * A reader announces itself and then reads the generation; this changes the generation and then looks for readers. So
-     * a reader is either seen here, or loads its ranges again, for which it needs the lock.
-     */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the lock.
-    private boolean excludeReaders() {
-        if (hasReaders()) {
-            return false;
-        }
-        generation++;
-        return !hasReaders();
-    }
-
-    private boolean hasReaders() {
-        return uses.stream().anyMatch(use -> use.hasReaders().getAsBoolean());
+    /** Records that a reader needs a range, and returns whether all of it is present. */
+    synchronized boolean requestChunks(long start, long end) {
+        requestedChunks.set((int) (start / CHUNK_BYTES), countChunks(end));
+        return presentChunks.nextClearBit((int) (start / CHUNK_BYTES)) >= countChunks(end);
     }
 }

@@ -1,16 +1,16 @@
 package io.livemirror.objectstore;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.io.LocalFile;
 import io.livemirror.core.io.PacedCloser;
 import io.livemirror.core.io.PrivateFiles;
+import io.livemirror.core.io.ReadableFile;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -30,12 +30,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** An object store in a directory that all nodes can reach. Nodes map its files in place, unless it is on a network file system. */
+/** An object store in a directory that all nodes can reach. Nodes read its files in place. */
 public final class DirectoryObjectStore implements ObjectStore {
     private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
-    private static final String NETWORK_FILE_SYSTEMS = "nfs.*|cifs|smb.*|ceph|lustre|9p|fuse\\..*(gluster|ssh|ceph).*";
+
     private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
 
     /** Each waiting deletion holds a file descriptor. */
@@ -44,34 +43,22 @@ public final class DirectoryObjectStore implements ObjectStore {
     private final Path root;
     private final Path uploadDirectory;
 
-    private final @Nullable Path copyDirectory;
+    private final DiskSpace diskSpace;
 
     public DirectoryObjectStore(Path root) throws IOException {
-        this(root, null);
-    }
 
-    /** Objects are mapped from unlinked copies in {@code copyDirectory}, or in place if it is null. */
-    DirectoryObjectStore(Path root, @Nullable Path copyDirectory) throws IOException {
-        this.copyDirectory = copyDirectory;
         this.root = root.toAbsolutePath().normalize();
         this.uploadDirectory = this.root.resolve(UPLOAD_DIRECTORY_NAME);
         createDirectories(uploadDirectory);
         PrivateFiles.restrictAccess(this.root);
         deleteAbandonedUploads();
-    }
-
-    /** A network file system removes a deleted file even while another machine has it mapped, so there a node maps local copies. */
-    public static DirectoryObjectStore openForNode(Path root, Path localDirectory) throws IOException {
-        createDirectories(root.toAbsolutePath().normalize());
-        return new DirectoryObjectStore(
-                root,
-                Files.getFileStore(root.toAbsolutePath().normalize()).type().matches(NETWORK_FILE_SYSTEMS)
-                        ? localDirectory
-                        : null);
+        diskSpace = DiskSpace.measureDirectory(this.root);
     }
 
     @Override
     public void put(String key, MemorySegment content) throws IOException {
+        diskSpace.refreshFreeBytes();
+        diskSpace.checkRoomForFile(content.byteSize());
         publish(key, content, (upload, target) -> Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE));
     }
 
@@ -102,9 +89,10 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public MemorySegment map(String key, Arena arena) throws IOException {
-        try (FileChannel channel = openStableFile(resolveKey(key))) {
-            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    public ReadableFile open(String key, Caching caching) throws IOException {
+        Path path = resolveKey(key);
+        try {
+            return new LocalFile(() -> path, Files.size(path), () -> {});
         } catch (NoSuchFileException e) {
             throw new NoSuchFileException(key);
         }
@@ -151,22 +139,6 @@ public final class DirectoryObjectStore implements ObjectStore {
             Files.deleteIfExists(path);
         } finally {
             DELETED_FILE_CLOSER.scheduleClose(channel);
-        }
-    }
-
-    /** Opens a file whose content outlives the deletion of {@code path} by any machine. */
-    private FileChannel openStableFile(Path path) throws IOException {
-        if (copyDirectory == null) {
-            return FileChannel.open(path, READ);
-        }
-        FileChannel copy = FileChannel.open(
-                copyDirectory.resolve(UUID.randomUUID().toString()), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
-        try {
-            Files.copy(path, Channels.newOutputStream(copy));
-            return copy;
-        } catch (IOException e) {
-            copy.close();
-            throw e;
         }
     }
 

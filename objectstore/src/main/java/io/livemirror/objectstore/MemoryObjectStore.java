@@ -1,17 +1,16 @@
 package io.livemirror.objectstore;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** An object store in the memory of one process, for simulations and tests. */
 public final class MemoryObjectStore implements ObjectStore {
-    private static final int MAPPING_ALIGNMENT = 64;
 
     private final ConcurrentNavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
@@ -27,19 +26,17 @@ public final class MemoryObjectStore implements ObjectStore {
 
     @Override
     public byte[] get(String key) throws IOException {
+        return getRange(key, 0, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
         byte[] content = objects.get(key);
         if (content == null) {
             throw new NoSuchFileException(key);
         }
-        return content.clone();
-    }
-
-    @Override
-    public MemorySegment map(String key, Arena arena) throws IOException {
-        MemorySegment content = MemorySegment.ofArray(get(key));
-        return arena.allocate(content.byteSize(), MAPPING_ALIGNMENT)
-                .copyFrom(content)
-                .asReadOnly();
+        return Arrays.copyOfRange(
+                content, (int) Math.min(offset, content.length), (int) Math.min(offset + maxByteCount, content.length));
     }
 
     @Override

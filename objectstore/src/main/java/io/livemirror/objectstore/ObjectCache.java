@@ -1,10 +1,10 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.libc.FileCalls;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Local copies of remote objects, within a size bound. To make room it frees, each in order of least recent use: copies
- * that nothing maps; chunks of mapped copies that no reader has asked for; and the other chunks of copies that have no
+ * that
+ * are not open; chunks of open copies that no reader has asked for; and the other chunks of copies that have no
  * reader at the moment. Complete copies survive a restart. Thread-safe.
  */
 final class ObjectCache {
@@ -28,26 +29,25 @@ final class ObjectCache {
 
     private static final int SLACK_DIVISOR = 128;
 
-    /** The record of a mapping that has ended keeps its owner on the heap until it is removed. */
-    private static final int SWEEP_INTERVAL = 256;
-
     private final Path directory;
     private final long maxBytes;
     private final Map<String, CachedObject> objects = new HashMap<>();
-    /** Deleted copies occupy the disk until they are unmapped. */
+    /** Deleted copies occupy the disk until they are closed. */
     private final List<CachedObject> deletedObjects = new ArrayList<>();
 
     private final AtomicLong partialFileCount = new AtomicLong();
     /** Advances with each reservation, which is the only time that the order of uses matters. */
     private final AtomicLong time = new AtomicLong();
 
+    private final DiskSpace diskSpace;
     private long usedBytes;
-
-    record MappedObject(CachedObject object, MemorySegment segment) {}
+    private long measuredFreeBytes = -1;
+    private long diskLimitBytes;
 
     private record Candidate(CachedObject object, long lastUseTime) {}
 
-    ObjectCache(Path directory, long maxBytes) throws IOException {
+    ObjectCache(Path directory, long maxBytes, DiskSpace diskSpace) throws IOException {
+        this.diskSpace = diskSpace;
         this.directory = directory.toAbsolutePath().normalize();
         this.maxBytes = maxBytes;
         Path partialDirectory = this.directory.resolve(PARTIAL_DIRECTORY_NAME);
@@ -85,27 +85,36 @@ final class ObjectCache {
         }
     }
 
-    /** Adds a copy like {@link #addObject}, and maps it before it can be evicted. */
-    synchronized @Nullable MappedObject addAndMapObject(CachedObject object, Arena arena) throws IOException {
+    /** Adds a copy like {@link #addObject}, and opens it before it can be evicted. */
+    synchronized @Nullable CachedObject addAndOpenObject(CachedObject object, ReadableFile handle) throws IOException {
         addObject(object);
-        return mapObject(object.key, arena);
+        return openObject(object.key, handle);
     }
 
-    /** Maps a copy, of which nothing is evicted until that is allowed. Returns null if there is none. */
-    synchronized @Nullable MappedObject mapObject(String key, Arena arena) throws IOException {
+    /** Returns a copy, which {@code handle} then has open, or null if there is none. */
+    synchronized @Nullable CachedObject openObject(String key, ReadableFile handle) {
         CachedObject object = objects.get(key);
-        if (object == null) {
-            return null;
-        }
-        try {
-            MemorySegment segment = object.file.mapFile(arena);
-            object.putUse(arena.scope(), 0, () -> true);
+        if (object != null) {
+            object.putHandle(handle, object.size);
             recordUse(object);
-            return new MappedObject(object, segment);
-        } catch (NoSuchFileException e) {
-            removeObject(key);
-            return null;
         }
+        return object;
+    }
+
+    /** Removes a copy that cannot be read, unless it has been replaced. */
+    synchronized void removeCopy(CachedObject object) throws IOException {
+        if (object.equals(objects.get(object.key))) {
+            removeObject(object.key);
+        }
+    }
+
+    /** The cache also gives way when the disk is short of space, whatever has filled it. */
+    private long computeLimitBytes() {
+        if (diskSpace.getFreeBytes() != measuredFreeBytes) {
+            measuredFreeBytes = diskSpace.getFreeBytes();
+            diskLimitBytes = usedBytes + Math.min(maxBytes, diskSpace.getAvailableBytes(DiskSpace.Use.TEMPORARY_FILES));
+        }
+        return Math.min(maxBytes, diskLimitBytes);
     }
 
     void recordUse(CachedObject object) {
@@ -124,21 +133,19 @@ final class ObjectCache {
     /** Makes room for bytes that are needed. The bound is exceeded if nothing more can be evicted. */
     synchronized void reserveBytes(long byteCount) throws IOException {
         if (!tryReserveBytes(byteCount)) {
-            List<CachedObject> candidates = CacheFile.SUPPORTS_HOLES ? sortByLastUse(true) : List.of();
+            List<CachedObject> candidates = FileCalls.supportsHoles() ? sortByLastUse(true) : List.of();
             evictChunks(candidates, false, byteCount);
-            if (usedBytes + byteCount > maxBytes) {
+            if (usedBytes + byteCount > computeLimitBytes()) {
                 evictChunks(candidates, true, byteCount);
             }
             usedBytes += byteCount;
         }
     }
 
-    /** Reserves room if that takes nothing from a mapped copy, and returns whether it did. */
+    /** Reserves room if that takes nothing from an open copy, and returns whether it did. */
     synchronized boolean tryReserveBytes(long byteCount) throws IOException {
-        if (time.incrementAndGet() % SWEEP_INTERVAL == 0) {
-            objects.values().forEach(CachedObject::removeEndedUses);
-        }
-        if (usedBytes + byteCount > maxBytes) {
+        time.incrementAndGet();
+        if (usedBytes + byteCount > computeLimitBytes()) {
             releaseDeletedObjects();
             for (CachedObject object : sortByLastUse(false)) {
                 if (!hasSlack(byteCount)) {
@@ -146,7 +153,7 @@ final class ObjectCache {
                 }
             }
         }
-        boolean fits = usedBytes + byteCount <= maxBytes;
+        boolean fits = usedBytes + byteCount <= computeLimitBytes();
         usedBytes += fits ? byteCount : 0;
         return fits;
     }
@@ -157,7 +164,7 @@ final class ObjectCache {
     }
 
     private boolean hasSlack(long byteCount) {
-        return usedBytes + byteCount <= maxBytes - Math.min(maxBytes / SLACK_DIVISOR, MAX_SLACK_BYTES);
+        return usedBytes + byteCount <= computeLimitBytes() - Math.min(maxBytes / SLACK_DIVISOR, MAX_SLACK_BYTES);
     }
 
     private void evictChunks(List<CachedObject> candidates, boolean includesRequested, long byteCount)
@@ -167,10 +174,10 @@ final class ObjectCache {
         }
     }
 
-    private List<CachedObject> sortByLastUse(boolean isMapped) {
+    private List<CachedObject> sortByLastUse(boolean isOpen) {
         // Readers change the times during the sort, so it uses a copy.
         return objects.values().stream()
-                .filter(object -> object.isMapped() == isMapped)
+                .filter(object -> object.isOpen() == isOpen)
                 .map(object -> new Candidate(object, object.getLastUseTime()))
                 .sorted(Comparator.comparingLong(Candidate::lastUseTime))
                 .map(Candidate::object)

@@ -1,11 +1,10 @@
 package io.livemirror.objectstore;
 
 import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.CachedObject.Range;
-import io.livemirror.objectstore.ObjectCache.MappedObject;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -34,28 +33,33 @@ final class ObjectFetcher implements AutoCloseable {
         this.cache = cache;
     }
 
-    /** Maps an object. If it has no copy, one request learns its size and fetches its last {@code tailBytes}. */
-    MappedObject mapObject(String key, Arena arena, int tailBytes) throws IOException {
-        MappedObject mapped = cache.mapObject(key, arena);
-        while (mapped == null) {
-            mapped = cache.addAndMapObject(waitForResult(startTask(() -> fetchTail(key, tailBytes))), arena);
+    /** Opens an object for {@code handle}. If it has no copy, one request learns its size and fetches its last {@code tailBytes}. */
+    CachedObject openObject(String key, ReadableFile handle, int tailBytes) throws IOException {
+        CachedObject object = cache.openObject(key, handle);
+        while (object == null) {
+            object = cache.addAndOpenObject(fetchTail(key, tailBytes), handle);
         }
-        return mapped;
+        return object;
     }
 
-    void loadRange(CachedObject object, long start, long end, long readAheadEnd) throws IOException {
+    /** Fetches the absent chunks of a range, and returns whether there were any. */
+    boolean loadRange(CachedObject object, long start, long end) throws IOException {
+        if (object.requestChunks(start, end)) {
+            return false;
+        }
         List<Range> ranges;
         do {
-            ranges = object.beginRead(start, end, readAheadEnd, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);
+            ranges = object.beginRead(start, end, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);
         } while (fetchRanges(object, ranges, true));
+        return true;
     }
 
     /** Fetches the absent chunks of a mapped object for as long as that evicts nothing that is in use. */
     void fillObject(CachedObject object) throws IOException {
         List<Range> ranges;
         do {
-            ranges = object.isMapped()
-                    ? object.claimRanges(0, object.size, object.size, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT)
+            ranges = object.isOpen()
+                    ? object.claimRanges(0, object.size, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT)
                     : List.of();
         } while (fetchRanges(object, ranges, false));
     }
@@ -94,7 +98,7 @@ final class ObjectFetcher implements AutoCloseable {
 
     /** Ends the fetch of each claimed range, and returns whether there were any and all were fetched. */
     private boolean fetchRanges(CachedObject object, List<Range> ranges, boolean isNeeded) throws IOException {
-        if (ranges.size() == 1 && !Thread.currentThread().isVirtual()) {
+        if (ranges.size() == 1) {
             return fetchRange(object, ranges.getFirst(), isNeeded);
         }
         boolean isComplete = !ranges.isEmpty();
@@ -106,7 +110,6 @@ final class ObjectFetcher implements AutoCloseable {
         return isComplete;
     }
 
-    /** A caller can be the virtual thread that owns a mapping, which would keep a request's deep stack on the heap. */
     private static <T> Future<T> startTask(Callable<T> callable) {
         FutureTask<T> task = new FutureTask<>(callable);
         Thread.startVirtualThread(task);

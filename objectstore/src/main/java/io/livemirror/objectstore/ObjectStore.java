@@ -1,7 +1,7 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
@@ -27,18 +27,35 @@ public interface ObjectStore extends AutoCloseable {
         return Arrays.copyOfRange(content, start, start + Math.min(maxByteCount, content.length - start));
     }
 
-    /** Maps an object read-only until {@code arena} closes. The mapping outlives the object's deletion. */
-    MemorySegment map(String key, Arena arena) throws IOException;
-
-    /**
-     * Maps an object like {@link #map}, but a remote store fetches its bytes as they are loaded, and needs the object to
-     * exist for that.
-     */
-    default PartialMapping mapOnDemand(String key, Arena arena, PartialMapping.Download download) throws IOException {
-        return PartialMapping.wrapComplete(map(key, arena));
+    /** When a remote store copies the bytes of an open object that no reader has asked for to the local disk. */
+    enum Caching {
+        /** Before the object is opened, while the cache has room. */
+        IMMEDIATE,
+        /** Afterwards, while the cache has room. */
+        BACKGROUND,
+        /** Never, and reads ignore any local copy. */
+        NONE
     }
 
-    /** Returns whether each request crosses a network, and mappings can be partial. */
+    /** Opens an object for reads of ranges, which need it to exist. The default suits a store in memory. */
+    default ReadableFile open(String key, Caching caching) throws IOException {
+        long byteSize = get(key).length;
+        return new ReadableFile() {
+            @Override
+            public long getByteSize() {
+                return byteSize;
+            }
+
+            @Override
+            public void readBytes(long position, MemorySegment target) throws IOException {
+                ReadableFile.wrapSegment(
+                                MemorySegment.ofArray(getRange(key, position, Math.toIntExact(target.byteSize()))))
+                        .readBytes(0, target);
+            }
+        };
+    }
+
+    /** Returns whether each request crosses a network. */
     default boolean isRemote() {
         return false;
     }

@@ -241,6 +241,14 @@ final class S3Bucket implements AutoCloseable {
         }
     }
 
+    long getSize(String key) throws IOException {
+        return call(
+                        key,
+                        () -> client.headObject(
+                                request -> request.bucket(settings.bucket()).key(keyPrefix + key)))
+                .contentLength();
+    }
+
     List<String> list(String prefix) throws IOException {
         return call(
                 prefix,

@@ -1,26 +1,27 @@
 package io.livemirror.objectstore;
 
 import io.livemirror.core.io.DiskFile;
-import io.livemirror.objectstore.ObjectCache.MappedObject;
-import io.livemirror.objectstore.PartialMapping.Download;
+import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.io.ReadableFile;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
-/** An object store in S3. Objects are mapped from a local cache, which uploads fill and parallel ranged reads refill. */
+/** An object store in S3. Objects are read from a local cache, which uploads fill and parallel ranged reads refill. */
 public final class S3ObjectStore implements ObjectStore {
-    /** Usually holds all that opening a data file reads. */
-    private static final int METADATA_TAIL_BYTES = 4 * CachedObject.CHUNK_BYTES;
 
     private final S3Bucket bucket;
     private final ObjectCache cache;
     private final ObjectFetcher fetcher;
 
     public S3ObjectStore(S3Settings settings, Path cacheDirectory) throws IOException {
-        cache = new ObjectCache(cacheDirectory, settings.cacheBytes());
+        this(settings, cacheDirectory, DiskSpace.UNLIMITED);
+    }
+
+    public S3ObjectStore(S3Settings settings, Path cacheDirectory, DiskSpace diskSpace) throws IOException {
+        cache = new ObjectCache(cacheDirectory, settings.cacheBytes(), diskSpace);
         bucket = new S3Bucket(settings);
         fetcher = new ObjectFetcher(bucket, cache);
     }
@@ -62,22 +63,10 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public MemorySegment map(String key, Arena arena) throws IOException {
-        MappedObject mapped = fetcher.mapObject(key, arena, ObjectFetcher.RANGE_BYTES);
-        fetcher.loadRange(mapped.object(), 0, mapped.object().size, 0);
-        return mapped.segment();
-    }
-
-    @Override
-    public PartialMapping mapOnDemand(String key, Arena arena, Download download) throws IOException {
-        MappedObject mapped = fetcher.mapObject(
-                key, arena, download == Download.IMMEDIATE ? ObjectFetcher.RANGE_BYTES : METADATA_TAIL_BYTES);
-        if (download == Download.IMMEDIATE) {
-            fetcher.fillObject(mapped.object());
-        } else {
-            fetcher.scheduleFill(mapped.object());
-        }
-        return new CacheMapping(mapped.object(), mapped.segment());
+    public ReadableFile open(String key, Caching caching) throws IOException {
+        return caching == Caching.NONE
+                ? new UncachedFile(this, key, bucket.getSize(key))
+                : new CachedFile(key, caching, cache, fetcher);
     }
 
     @Override
@@ -105,42 +94,5 @@ public final class S3ObjectStore implements ObjectStore {
     public void close() {
         fetcher.close();
         bucket.close();
-    }
-
-    private final class CacheMapping implements PartialMapping {
-        private final CachedObject object;
-        private final MemorySegment segment;
-
-        CacheMapping(CachedObject object, MemorySegment segment) {
-            this.object = object;
-            this.segment = segment;
-        }
-
-        @Override
-        public MemorySegment getSegment() {
-            return segment;
-        }
-
-        @Override
-        public int getGeneration() {
-            cache.recordUse(object);
-            return object.getGeneration();
-        }
-
-        @Override
-        public void loadRange(long start, long end, long readAheadEnd) throws IOException {
-            fetcher.loadRange(object, start, end, readAheadEnd);
-        }
-
-        @Override
-        public boolean reloadRange(long start, long end) throws IOException {
-            fetcher.copyRange(object, new CachedObject.Range(start, end));
-            return true;
-        }
-
-        @Override
-        public void allowEviction(long endOffset, BooleanSupplier hasReaders) {
-            object.putUse(segment.scope(), endOffset, hasReaders);
-        }
     }
 }

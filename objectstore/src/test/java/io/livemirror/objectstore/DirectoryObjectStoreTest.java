@@ -2,6 +2,7 @@ package io.livemirror.objectstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -12,17 +13,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryObjectStoreTest {
-    /** A truncation takes the pages from a mapping, as another machine's deletion does on NFS. */
+    @TempDir
+    Path root;
+
     @Test
-    void mappingOfALocalCopyOutlivesTheSharedFile(@TempDir Path root, @TempDir Path copyDirectory) throws IOException {
-        byte[] content = {1, 2, 3};
-        ObjectStore store = new DirectoryObjectStore(root, copyDirectory);
-        store.put("object", MemorySegment.ofArray(content));
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mapping = store.map("object", arena);
-            Files.write(root.resolve("object"), new byte[0]);
-            assertThat(mapping.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(content);
+    void truncatedFileReadsAsZerosAndItsReplacementIsReadAfterARefresh() throws IOException {
+        ObjectStore store = new DirectoryObjectStore(root);
+        store.put("object", MemorySegment.ofArray(new byte[] {1, 2, 3}));
+        try (Arena arena = Arena.ofConfined();
+                ReadableFile file = store.open("object", ObjectStore.Caching.IMMEDIATE)) {
+            MemorySegment target = arena.allocate(3).fill((byte) 9);
+            Files.write(root.resolve("object"), new byte[] {1});
+            file.readBytes(0, target);
+            assertThat(target.toArray(ValueLayout.JAVA_BYTE)).containsExactly(1, 0, 0);
+
+            store.put("object", MemorySegment.ofArray(new byte[] {1, 2, 3}));
+            file.refreshRange(0, 3);
+            file.readBytes(0, target);
+            assertThat(target.toArray(ValueLayout.JAVA_BYTE)).containsExactly(1, 2, 3);
         }
-        assertThat(copyDirectory).isEmptyDirectory();
     }
 }

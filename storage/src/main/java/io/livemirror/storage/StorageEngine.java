@@ -1,5 +1,6 @@
 package io.livemirror.storage;
 
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.storage.object.DroppedSources;
 import io.livemirror.storage.object.ObjectReferences;
 import java.io.IOException;
@@ -33,6 +34,8 @@ public interface StorageEngine extends AutoCloseable {
     DroppedSources getDroppedSources();
 
     MemoryUsage getMemoryUsage();
+
+    BufferPool getBufferPool();
 
     /** Frees the engine's memory. All stores and pins must be closed. */
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -111,7 +112,7 @@ class CheckpointTest extends ReplicaPairTest {
         loadTable();
         String key = corruptObject(suffix);
 
-        assertThatThrownBy(pair.follower::restartStore).hasMessageStartingWith(key + " is corrupt: checksum=");
+        assertThatThrownBy(pair.follower::restartStore).hasMessageStartingWith(key + " is corrupt: its content");
     }
 
     @Test
@@ -127,6 +128,8 @@ class CheckpointTest extends ReplicaPairTest {
     @Test
     void tableWithACorruptFileUploadsNothingUntilItsRowsAreDiscarded() throws IOException {
         loadTable();
+        // The follower then has the blocks in memory.
+        pair.assertSnapshot(pair.getWatermark());
         String key = pair.objectStore.listKeys(".flush").getLast();
         pair.objectStore.put(key, MemorySegment.ofArray(new byte[100]));
         pair.uploader.restartStore();
@@ -227,13 +230,33 @@ class CheckpointTest extends ReplicaPairTest {
     }
 
     @Test
-    void rewriteNeverCopiesBytesThatWereDamagedAfterAQueryReadThem() throws IOException {
+    void fileIsRepairedFromTheBlocksThatAQueryHasLeftInMemory() throws IOException {
+        loadTable();
+        pair.assertSnapshot(pair.getWatermark());
+        String key = pair.objectStore.listKeys(".flush").getFirst();
+        byte[] original = pair.objectStore.get(key);
+        pair.objectStore.overwriteBytes(key, 128, 64);
+        pair.objectStore.overwriteBytes(key, original.length - 64, 64);
+        ObjectName name = ObjectName.parseKey(7, key);
+
+        pair.uploader.engine.getBufferPool().evictAllBuffers();
+        assertThat(pair.uploader.engine.getInventory(7).repairObject(name)).isFalse();
+        assertThat(pair.follower.engine.getInventory(7).repairObject(name)).isTrue();
+        assertThat(pair.objectStore.get(key)).isEqualTo(original);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rewriteNeverCopiesBytesThatWereDamagedAfterAQueryReadThem(boolean areEvicted) throws IOException {
         loadTable();
         pair.assertSnapshot(pair.getWatermark());
         Map<String, byte[]> backups = new HashMap<>();
         for (String key : pair.objectStore.listKeys(".flush")) {
             backups.put(key, pair.objectStore.get(key));
             pair.objectStore.overwriteBytes(key, 128, 64);
+        }
+        if (areEvicted) {
+            pair.uploader.engine.getBufferPool().evictAllBuffers();
         }
         pair.deleteKeys(IntStream.range(0, ROW_COUNT).filter(key -> key % 5 > 1));
         pair.finishDelayedWork();

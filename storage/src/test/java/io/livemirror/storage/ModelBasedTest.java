@@ -111,6 +111,7 @@ class ModelBasedTest {
         } else if (choice < 935) {
             replica.startCheckpoint();
             replica.deleteGarbage();
+            replica.engine.getBufferPool().evictAllBuffers();
         } else if (choice < 985) {
             usePins(replica.getStore());
         } else {
@@ -230,6 +231,9 @@ class ModelBasedTest {
             replica.close();
             MemoryUsage usage = replica.engine.getMemoryUsage();
             assertThat(usage).isEqualTo(new MemoryUsage(usage.limitBytes(), 0, 0, 0));
+            assertThat(replica.engine.getBufferPool().getUsedBytes())
+                    .as("bytes that are still pinned")
+                    .isZero();
         }
     }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With an object store whose mappings fetch their blocks on demand. */
+/** With an object store whose blocks are fetched on demand. */
 class RemoteStoreTest extends ReplicaPairTest {
     private static final int ROW_COUNT = 3 * ReplicaPair.BUFFER_ROW_COUNT;
 
@@ -140,6 +140,7 @@ class RemoteStoreTest extends ReplicaPairTest {
 
     private void advanceSeconds(int secondCount) {
         for (int second = 0; second < secondCount; second++) {
+            pair.replicas.forEach(replica -> replica.engine.getBufferPool().evictAllBuffers());
             pair.finishWork(Duration.ofSeconds(1));
         }
     }

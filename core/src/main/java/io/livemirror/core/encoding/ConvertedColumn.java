@@ -39,6 +39,17 @@ record ConvertedColumn(EncodedColumn stored, DataType type) implements EncodedCo
     }
 
     @Override
+    public boolean canRetainBlocks() {
+        // Opening a block converts all its rows.
+        return false;
+    }
+
+    @Override
+    public void releaseBlocks() {
+        stored.releaseBlocks();
+    }
+
+    @Override
     public boolean isNull(int rowIndex) {
         return stored.isNull(rowIndex);
     }

@@ -7,7 +7,7 @@ import io.livemirror.core.vector.DictionaryVector;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
-/** One column of a row group, as blocks of {@link #BLOCK_ROW_COUNT} rows. Any number of threads may read it. */
+/** One column of a row group, as blocks of {@link #BLOCK_ROW_COUNT} rows. One thread at a time reads that of a file. */
 public interface EncodedColumn {
     int BLOCK_SHIFT = 11;
     int BLOCK_ROW_COUNT = 1 << BLOCK_SHIFT;
@@ -20,8 +20,21 @@ public interface EncodedColumn {
 
     ColumnStatistics getStatistics();
 
-    /** Returns a block whose checksum, if it has one, has been verified. */
+    /** Returns a block whose checksum, if it has one, has been verified. It is valid until another block of this column is read or the blocks are released. */
     ColumnBlock getBlock(int blockIndex);
+
+    /** Returns whether a few dozen blocks can be held at once at little cost. */
+    default boolean canRetainBlocks() {
+        return true;
+    }
+
+    /** Like {@link #getBlock}, but the block is valid until {@link #releaseBlocks}. */
+    default ColumnBlock getRetainedBlock(int blockIndex) {
+        return getBlock(blockIndex);
+    }
+
+    /** Lets the buffer pool evict the blocks that have been returned. A thread calls it before it may wait for long. */
+    default void releaseBlocks() {}
 
     /** Returns the statistics of a block without reading its data. */
     default ColumnStatistics getBlockStatistics(int blockIndex) {

@@ -8,28 +8,35 @@ import org.agrona.UnsafeApi;
  * loop in which the cache misses overlap, and only then decodes them. For one thread.
  */
 public final class ScatteredGather {
-    private final ColumnBlock[] blocks;
-    private final long[] addresses;
+    private static final int ROUND_ROW_COUNT = 64;
+
+    private final ColumnBlock[] blocks = new ColumnBlock[ROUND_ROW_COUNT];
+    private final long[] addresses = new long[ROUND_ROW_COUNT];
+    private final int[] roundRowIndexes = new int[ROUND_ROW_COUNT];
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that only fill the cache.
     private long touchedBits;
 
-    public ScatteredGather(int maxRowCount) {
-        blocks = new ColumnBlock[maxRowCount];
-        addresses = new long[maxRowCount];
-    }
-
     /** Appends the first {@code count} of the ascending {@code rowIndexes} of {@code column} to {@code target}. */
     public void gatherRows(EncodedColumn column, int[] rowIndexes, int count, VectorBuffer target) {
-        if (column instanceof ConvertedColumn) {
-            // Opening a block would convert all its rows.
+        if (!column.canRetainBlocks()) {
             column.gather(rowIndexes, 0, count, target);
+            column.releaseBlocks();
             return;
         }
+        for (int from = 0; from < count; from += ROUND_ROW_COUNT) {
+            int roundCount = Math.min(ROUND_ROW_COUNT, count - from);
+            System.arraycopy(rowIndexes, from, roundRowIndexes, 0, roundCount);
+            gatherRound(column, roundRowIndexes, roundCount, target);
+            column.releaseBlocks();
+        }
+    }
+
+    private void gatherRound(EncodedColumn column, int[] rowIndexes, int count, VectorBuffer target) {
         for (int index = 0; index < count; index++) {
             blocks[index] = index > 0 && isInSameBlock(rowIndexes, index - 1, index)
                     ? blocks[index - 1]
-                    : column.getBlock(rowIndexes[index] >>> EncodedColumn.BLOCK_SHIFT);
+                    : column.getRetainedBlock(rowIndexes[index] >>> EncodedColumn.BLOCK_SHIFT);
         }
         touchValues(rowIndexes, count);
         int runStart = 0;

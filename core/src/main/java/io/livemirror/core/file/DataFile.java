@@ -1,9 +1,9 @@
 package io.livemirror.core.file;
 
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.Layouts;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.type.DataType;
@@ -11,24 +11,26 @@ import io.livemirror.core.type.TypeKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A data file that is read in place. Opening it reads only the footer; every other part is verified against its
- * checksum before its first use, and a mismatch throws {@link SqlState#DATA_CORRUPTED}. Thread-safe.
+ * An open data file. Opening it reads only the footer. Every other part is verified each time that it is loaded, and a
+ * mismatch throws {@link UnreadableFileException}. Thread-safe.
  */
 public final class DataFile {
-    private final FileContent content;
+    private final CheckedFile content;
     private final int rowCount;
     private final byte[] footer;
+    private final byte[] trailer;
     private final int[] columnIds;
     /** Created on first use, because a node has a file per 100,000 rows and reads few columns of most. */
     private final AtomicReferenceArray<@Nullable FileColumn> columns;
 
     @SuppressWarnings("ByteBufferBackingArray")
-    private DataFile(FileContent content, ByteBuffer footer) {
+    private DataFile(CheckedFile content, ByteBuffer footer, ByteBuffer trailer) {
+        this.trailer = trailer.array();
         this.content = content;
         this.footer = footer.array();
         rowCount = footer.getInt();
@@ -66,39 +68,18 @@ public final class DataFile {
                 Extent.readFrom(entry));
     }
 
-    /** Opens the file that fills {@code segment}. {@code name} identifies it in error messages. */
-    public static DataFile open(MemorySegment segment, String name) {
-        return open(segment, RangeLoader.COMPLETE, name, _ -> {});
-    }
-
-    /** Opens a file whose bytes {@code loader} fetches on demand. The footer and the sections must not be evicted. */
-    public static DataFile open(
-            MemorySegment segment, RangeLoader loader, String name, Consumer<UnreadableFileException> damageListener) {
-        // A mapped segment has its own class. One class for files and write buffers keeps the kernels monomorphic.
-        FileContent content = new FileContent(
-                segment.isMapped() ? segment.reinterpret(segment.byteSize()) : segment, loader, name, damageListener);
-        if (segment.byteSize() < FileFormat.TRAILER_SIZE) {
-            throw content.createCorruptionError("its %d bytes cannot hold a trailer".formatted(segment.byteSize()));
-        }
-        content.loadRange(segment.byteSize() - FileFormat.TRAILER_SIZE, segment.byteSize(), 0);
-        ByteBuffer trailer = copyToBuffer(segment.asSlice(segment.byteSize() - FileFormat.TRAILER_SIZE));
+    /** Reads the footer. The caller closes {@code file}. */
+    public static DataFile open(CheckedFile file) {
+        ByteBuffer trailer = file.readTrailer(FileFormat.TRAILER_SIZE, FileFormat.MAGIC);
         Extent footer = Extent.readFrom(trailer);
         int version = trailer.getInt();
-        int magic = trailer.getInt();
-        if (magic != FileFormat.MAGIC) {
-            throw content.createCorruptionError("magic=%08x, expected %08x".formatted(magic, FileFormat.MAGIC));
-        }
         if (version != FileFormat.VERSION) {
-            throw new UnreadableFileException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    name,
-                    "data file %s has format version %d, but this release reads version %d"
-                            .formatted(name, version, FileFormat.VERSION));
+            throw file.createVersionError(version, FileFormat.VERSION);
         }
-        if (footer.offset() + footer.size() != segment.byteSize() - FileFormat.TRAILER_SIZE) {
-            throw content.createCorruptionError("the footer does not end at the trailer");
+        if (footer.getEndOffset() != file.file().getByteSize() - FileFormat.TRAILER_SIZE) {
+            throw file.createCorruptionError("the footer does not end at the trailer");
         }
-        return new DataFile(content, copyToBuffer(content.verifyExtent(footer, "the footer")));
+        return new DataFile(file, footer.readContent(file, "the footer"), trailer);
     }
 
     public int getRowCount() {
@@ -106,22 +87,22 @@ public final class DataFile {
     }
 
     public long getByteSize() {
-        return content.segment().byteSize();
+        return content.file().getByteSize();
     }
 
-    /** Returns the column with {@code columnId}, or null if the file was written without it. */
-    public @Nullable EncodedColumn findColumn(int columnId) {
+    /** Returns a new reader of the column with {@code columnId}, or null if the file was written without it. */
+    public @Nullable FileColumnReader openColumn(int columnId, BufferPool pool) {
         int index = findColumnIndex(columnId);
         if (index >= 0 && columns.get(index) == null) {
             columns.compareAndSet(index, null, createColumn(index));
         }
-        return index < 0 ? null : columns.get(index);
+        return index < 0 ? null : new FileColumnReader(Objects.requireNonNull(columns.get(index)), pool);
     }
 
-    /** Like {@link #findColumn}, but leaves nothing on the heap, for a caller that reads only the type and statistics. */
-    public @Nullable EncodedColumn peekColumn(int columnId) {
+    /** Like {@link #openColumn}, but leaves nothing on the heap, for a caller that reads only the type and statistics. */
+    public @Nullable EncodedColumn peekColumn(int columnId, BufferPool pool) {
         int index = findColumnIndex(columnId);
-        return index < 0 ? null : createColumn(index);
+        return index < 0 ? null : new FileColumnReader(createColumn(index), pool);
     }
 
     private int findColumnIndex(int columnId) {
@@ -142,13 +123,53 @@ public final class DataFile {
         ByteBuffer entries = readFooterAt(columnIds.length);
         for (int remainingCount = entries.getInt(); remainingCount > 0; remainingCount--) {
             int sectionId = entries.getInt();
-            content.verifyExtent(Extent.readFrom(entries), "section " + sectionId);
+            Extent.readFrom(entries).verifyContent(content, "section " + sectionId);
         }
     }
 
-    /** Verifies and returns the content of a section. */
-    public MemorySegment readSection(int sectionId) {
-        return content.verifyExtent(getSectionExtent(sectionId), "section " + sectionId);
+    /** Verifies a section, and returns a copy of it. */
+    public ByteBuffer readSection(int sectionId) {
+        return getSectionExtent(sectionId).readContent(content, "section " + sectionId);
+    }
+
+    /** Verifies a section, and opens it for reads through {@code pool}. */
+    public PagedRange openSection(int sectionId, BufferPool pool) {
+        Extent extent = getSectionExtent(sectionId);
+        return new PagedRange(content, pool, extent.offset(), extent.size(), extent.checksum(), "section " + sectionId);
+    }
+
+    /** Overwrites {@code target}, which has the stored bytes from {@code position}, with the verified parts that are in memory. */
+    public void copyVerifiedBytes(long position, MemorySegment target, BufferPool pool) {
+        long trailerOffset = getByteSize() - trailer.length;
+        copyOverlap(MemorySegment.ofArray(trailer), trailerOffset, target, position);
+        copyOverlap(MemorySegment.ofArray(footer), trailerOffset - footer.length, target, position);
+        for (int columnId : columnIds) {
+            FileColumnReader reader = Objects.requireNonNull(openColumn(columnId, pool));
+            try {
+                reader.copyPooledBytes(position, target);
+            } finally {
+                reader.releaseBlocks();
+            }
+        }
+    }
+
+    /** Copies the bytes that two parts of the file, at the given positions, have in common. */
+    static void copyOverlap(MemorySegment source, long sourcePosition, MemorySegment target, long targetPosition) {
+        long start = Math.max(sourcePosition, targetPosition);
+        long end = Math.min(sourcePosition + source.byteSize(), targetPosition + target.byteSize());
+        if (start < end) {
+            MemorySegment.copy(source, start - sourcePosition, target, start - targetPosition, end - start);
+        }
+    }
+
+    /** Lets the pool reuse the memory of the columns. */
+    public void releaseBuffers() {
+        for (int index = 0; index < columnIds.length; index++) {
+            FileColumn column = columns.get(index);
+            if (column != null) {
+                column.releaseBuffers();
+            }
+        }
     }
 
     /** Returns the offset of a section, without reading it. */
@@ -166,10 +187,6 @@ public final class DataFile {
             }
         }
         throw content.createCorruptionError("it has no section " + sectionId);
-    }
-
-    static ByteBuffer copyToBuffer(MemorySegment segment) {
-        return ByteBuffer.wrap(segment.toArray(Layouts.BYTE)).order(Layouts.ORDER);
     }
 
     private TypeKind findTypeKind(int oid) {

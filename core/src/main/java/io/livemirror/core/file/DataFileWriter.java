@@ -65,6 +65,7 @@ public final class DataFileWriter {
                     && ranges.stream().mapToLong(SliceRange::sumByteLengths).sum() > LargeBytesBlock.THRESHOLD_BYTES;
             statistics = statistics.merge(
                     isLarge ? writeLargeBlock(ranges, directory) : writeBlock(ranges, encoder, buffer, directory));
+            ranges.forEach(range -> range.column.releaseBlocks());
         }
         ByteBuffer entry = FileFormat.allocateBuffer(FileFormat.COLUMN_ENTRY_SIZE);
         DataType storedType = type.getStoredType();

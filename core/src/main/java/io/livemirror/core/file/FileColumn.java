@@ -1,6 +1,6 @@
 package io.livemirror.core.file;
 
-import io.livemirror.core.encoding.ColumnBlock;
+import io.livemirror.core.buffer.BufferTable;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.Dictionary;
 import io.livemirror.core.encoding.EncodedColumn;
@@ -9,34 +9,32 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A column of a data file. Its heap footprint is one flag per block and a dictionary that the garbage collector may
- * discard. The lazy fields are unsynchronized: a race only repeats a verification.
- */
-public final class FileColumn implements EncodedColumn {
+/** What all readers of one column of a data file share. The garbage collector may discard all of it. Thread-safe. */
+final class FileColumn {
     private static final SoftReference<@Nullable Dictionary> NO_DICTIONARY = new SoftReference<>(null);
+    private static final WeakReference<@Nullable BufferTable> NO_BUFFERS = new WeakReference<>(null);
 
-    private final FileContent content;
-    private final int columnId;
-    private final DataType type;
-    private final int rowCount;
-    private final ColumnStatistics statistics;
-    private final long startOffset;
-    private final Extent dictionaryExtent;
-    private final Extent directoryExtent;
-    private final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
-    private @Nullable Directory directory;
+    final CheckedFile file;
+    final int columnId;
+    final DataType type;
+    final int rowCount;
+    final ColumnStatistics statistics;
+    final long startOffset;
+    final Extent dictionaryExtent;
+    final Extent directoryExtent;
+    final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
+
     private volatile SoftReference<@Nullable Dictionary> dictionary = NO_DICTIONARY;
-
-    /** What has been verified while the file had {@code generation}. */
-    private record Directory(MemorySegment entries, boolean[] verifiedBlocks, int generation) {}
+    /** The pool keeps the table reachable while it has one of its buffers. */
+    private volatile WeakReference<@Nullable BufferTable> buffers = NO_BUFFERS;
 
     FileColumn(
-            FileContent content,
+            CheckedFile file,
             int columnId,
             DataType type,
             int rowCount,
@@ -44,7 +42,7 @@ public final class FileColumn implements EncodedColumn {
             long startOffset,
             Extent dictionaryExtent,
             Extent directoryExtent) {
-        this.content = content;
+        this.file = file;
         this.columnId = columnId;
         this.type = type;
         this.rowCount = rowCount;
@@ -54,88 +52,57 @@ public final class FileColumn implements EncodedColumn {
         this.directoryExtent = directoryExtent;
     }
 
-    @Override
-    public DataType getType() {
-        return type;
+    int getBlockCount() {
+        return EncodedColumn.countBlocks(rowCount);
     }
 
-    @Override
-    public int getRowCount() {
-        return rowCount;
+    /** Returns a table with a slot for each block, and a last one for the directory. */
+    BufferTable getBuffers() {
+        BufferTable table = buffers.get();
+        return table != null ? table : createBuffers();
     }
 
-    @Override
-    public ColumnStatistics getStatistics() {
-        return statistics;
-    }
-
-    @Override
-    public ColumnStatistics getBlockStatistics(int blockIndex) {
-        return FileFormat.readBlockStatistics(getDirectory().entries, blockIndex);
-    }
-
-    @Override
-    public ColumnBlock getBlock(int blockIndex) {
-        Directory blocks = getDirectory();
-        Extent extent = FileFormat.readBlockExtent(blocks.entries, blockIndex);
-        if (!blocks.verifiedBlocks[blockIndex]) {
-            // A scan needs the rest of the column next, and a lookup does not.
-            boolean isSequential = blockIndex == 0 || blocks.verifiedBlocks[blockIndex - 1];
-            if (!content.loadValidExtent(extent, isSequential ? dictionaryExtent.offset() : 0)) {
-                throw content.createChecksumError(extent, "block %d of column %d".formatted(blockIndex, columnId));
-            }
-            blocks.verifiedBlocks[blockIndex] = true;
+    private synchronized BufferTable createBuffers() {
+        BufferTable table = buffers.get();
+        if (table == null) {
+            table = new BufferTable(getBlockCount() + 1);
+            buffers = new WeakReference<>(table);
         }
-        int blockRowCount = Math.min(BLOCK_ROW_COUNT, rowCount - (blockIndex << BLOCK_SHIFT));
-        return FileFormat.readBlockHeader(blocks.entries, blockIndex, blockRowCount)
-                .openBlock(content.segment().asSlice(extent.offset(), extent.size()), dictionarySupplier);
+        return table;
     }
 
-    /** Returns the unverified bytes that a read of any value needs besides its block, so that they can be prefetched. */
-    public MemorySegment locateMetadata() {
-        long start = dictionary.get() == null ? dictionaryExtent.offset() : directoryExtent.offset();
-        return content.segment().asSlice(start, directoryExtent.offset() + directoryExtent.size() - start);
-    }
-
-    /** Returns all unverified bytes of the column, after fetching those that are not on the local disk. */
-    public MemorySegment locateColumn() {
-        long end = directoryExtent.offset() + directoryExtent.size();
-        content.loadRange(startOffset, end, 0);
-        return content.segment().asSlice(startOffset, end - startOffset);
-    }
-
-    /** Returns the unverified block of a row, after fetching it if it is not on the local disk. */
-    public MemorySegment locateBlock(int rowIndex) {
-        Extent extent = FileFormat.readBlockExtent(getDirectory().entries, rowIndex >>> BLOCK_SHIFT);
-        content.loadRange(extent.offset(), extent.offset() + extent.size(), 0);
-        return content.segment().asSlice(extent.offset(), extent.size());
-    }
-
-    private Directory getDirectory() {
-        int generation = content.loader().getGeneration();
-        Directory loaded = directory;
-        if (loaded == null || loaded.generation != generation) {
-            loaded = new Directory(
-                    content.verifyExtent(directoryExtent, "the directory of column " + columnId),
-                    new boolean[EncodedColumn.countBlocks(rowCount)],
-                    generation);
-            directory = loaded;
+    void releaseBuffers() {
+        BufferTable table = buffers.get();
+        if (table != null) {
+            table.markClosed();
         }
-        return loaded;
+    }
+
+    /** Returns where the bytes start that a read of any value needs besides its block. They end with the directory. */
+    long getMetadataOffset() {
+        return dictionary.get() == null ? dictionaryExtent.offset() : directoryExtent.offset();
+    }
+
+    String describeSlot(int index) {
+        return index == getBlockCount()
+                ? "the directory of column " + columnId
+                : "block " + index + " of column " + columnId;
     }
 
     private Dictionary getDictionary() {
         Dictionary loaded = dictionary.get();
         if (loaded == null) {
-            loaded = readDictionary();
+            loaded = decodeDictionary(readDictionary());
             dictionary = new SoftReference<>(loaded);
         }
         return loaded;
     }
 
-    private Dictionary readDictionary() {
-        ByteBuffer buffer =
-                DataFile.copyToBuffer(content.verifyExtent(dictionaryExtent, "the dictionary of column " + columnId));
+    private ByteBuffer readDictionary() {
+        return dictionaryExtent.readContent(file, "the dictionary of column " + columnId);
+    }
+
+    private static Dictionary decodeDictionary(ByteBuffer buffer) {
         int size = buffer.getInt();
         int[] starts = new int[size];
         int[] lengths = new int[size];
@@ -150,12 +117,14 @@ public final class FileColumn implements EncodedColumn {
         return new Dictionary(new BytesVector(data, starts, lengths, null), size);
     }
 
-    /** Verifies the whole column, also the blocks that earlier reads have verified. */
-    public void verifyChecksums() {
-        directory = null;
-        for (int blockIndex = 0; blockIndex < EncodedColumn.countBlocks(rowCount); blockIndex++) {
-            getBlock(blockIndex);
+    /** Verifies the stored column, without using the pool. */
+    void verifyChecksums() {
+        file.loadRange(startOffset, directoryExtent.getEndOffset());
+        MemorySegment directory =
+                MemorySegment.ofBuffer(directoryExtent.readContent(file, describeSlot(getBlockCount())));
+        readDictionary();
+        for (int blockIndex = 0; blockIndex < getBlockCount(); blockIndex++) {
+            FileFormat.readBlockExtent(directory, blockIndex).verifyContent(file, describeSlot(blockIndex));
         }
-        content.verifyExtent(dictionaryExtent, "the dictionary of column " + columnId);
     }
 }

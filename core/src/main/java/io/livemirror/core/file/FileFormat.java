@@ -34,6 +34,18 @@ final class FileFormat {
             return new Extent(buffer.getLong(), buffer.getInt(), buffer.getInt());
         }
 
+        long getEndOffset() {
+            return offset + size;
+        }
+
+        ByteBuffer readContent(CheckedFile file, String description) {
+            return file.readRange(offset, size, checksum, description);
+        }
+
+        void verifyContent(CheckedFile file, String description) {
+            file.verifyRange(offset, size, checksum, description);
+        }
+
         void writeTo(ByteBuffer buffer) {
             buffer.putLong(offset).putInt(size).putInt(checksum);
         }

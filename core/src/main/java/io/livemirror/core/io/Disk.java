@@ -25,6 +25,9 @@ public interface Disk {
     /** Maps a whole file read-only until {@code arena} closes. The mapping outlives the file's deletion. */
     MemorySegment mapFile(Path path, Arena arena) throws IOException;
 
+    /** Opens a complete file for reading, and deletes it when it is closed. */
+    ReadableFile openTemporaryFile(Path path) throws IOException;
+
     byte[] readFile(Path path) throws IOException;
 
     /** Durably replaces the file at {@code path}. After a crash it has either the old or the new content. */
@@ -54,4 +57,7 @@ public interface Disk {
 
     /** Returns the free space of the file system that contains {@code directory}. */
     long getUsableBytes(Path directory) throws IOException;
+
+    /** Returns the space of the file system that contains {@code directory}. */
+    DiskSpace measureSpace(Path directory);
 }

@@ -1,6 +1,7 @@
 package io.livemirror.core.io;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -73,5 +74,13 @@ public final class DiskSpace {
 
     public boolean hasRoomFor(Use use) {
         return getAvailableBytes(use) > 0;
+    }
+
+    /** Throws unless storage may write {@code byteCount} more bytes. */
+    public void checkRoomForFile(long byteCount) throws IOException {
+        if (byteCount > getAvailableBytes(Use.STORAGE)) {
+            throw new IOException("cannot write %d bytes: the disk has %d free, of which %d are reserved for the log"
+                    .formatted(byteCount, freeBytes, reserveUnitBytes));
+        }
     }
 }

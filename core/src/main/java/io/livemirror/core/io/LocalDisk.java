@@ -23,6 +23,17 @@ import java.util.stream.Stream;
 
 /** The operating system's file system. */
 final class LocalDisk implements Disk {
+    /** The end of a long scan releases thousands of files at once. */
+    private static final PacedCloser TEMPORARY_FILE_CLOSER = new PacedCloser("temporary-file-deletion", 16_384);
+
+    @Override
+    public ReadableFile openTemporaryFile(Path path) throws IOException {
+        return new LocalFile(
+                () -> path,
+                Files.size(path),
+                () -> TEMPORARY_FILE_CLOSER.scheduleClose(() -> Files.deleteIfExists(path)));
+    }
+
     @Override
     public DiskFile openFile(Path path) throws IOException {
         return new ChannelFile(path, FileChannel.open(path, READ, WRITE, CREATE));
@@ -117,6 +128,11 @@ final class LocalDisk implements Disk {
     @Override
     public long countThreadTransfers() {
         return ThreadResourceUsage.countBlocks();
+    }
+
+    @Override
+    public DiskSpace measureSpace(Path directory) {
+        return DiskSpace.measureDirectory(directory);
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.livemirror.core.io;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -22,31 +21,34 @@ public final class PacedCloser {
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 10;
 
-    private final Executor executor;
+    private final ThreadPoolExecutor executor;
+    private final int maxPacedCount;
 
-    /** Creates a closer that makes the caller close a resource itself while {@code capacity} others are waiting. */
-    public PacedCloser(String threadName, int capacity) {
+    /** Creates a closer that omits the pauses while more than {@code maxPacedCount} resources wait. It never blocks a caller. */
+    public PacedCloser(String threadName, int maxPacedCount) {
+        this.maxPacedCount = maxPacedCount;
         executor = new ThreadPoolExecutor(
                 0,
                 1,
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(capacity),
-                Thread.ofPlatform().name(threadName).daemon().factory(),
-                new ThreadPoolExecutor.CallerRunsPolicy());
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(threadName).daemon().factory());
     }
 
     public void scheduleClose(Closeable resource) {
         executor.execute(() -> closeAndPause(resource));
     }
 
-    private static void closeAndPause(Closeable resource) {
+    private void closeAndPause(Closeable resource) {
         long startNanos = System.nanoTime();
         try {
             resource.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        LockSupport.parkNanos(Math.min(MAX_PAUSE_NANOS, PAUSE_FACTOR * (System.nanoTime() - startNanos)));
+        if (executor.getQueue().size() <= maxPacedCount) {
+            LockSupport.parkNanos(Math.min(MAX_PAUSE_NANOS, PAUSE_FACTOR * (System.nanoTime() - startNanos)));
+        }
     }
 }

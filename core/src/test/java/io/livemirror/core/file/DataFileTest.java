@@ -3,16 +3,18 @@ package io.livemirror.core.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.EncodedColumn;
-import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.encoding.RandomColumn;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.ReadableFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,10 +30,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataFileTest {
     private static final int SECTION_ID = 7;
     private static final byte[] SECTION = {1, 2, 3, 4, 5};
+    private static final BufferPool POOL = new BufferPool(4 << 20, () -> 4 << 20);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 63, 2048, 2049, 7000})
-    void mappedFileHoldsSelectedRowsOfAllSlices(int sliceRowCount, @TempDir Path directory) throws IOException {
+    void fileHoldsSelectedRowsOfAllSlices(int sliceRowCount, @TempDir Path directory) throws IOException {
         Random random = new Random(sliceRowCount);
         int[] selected = IntStream.range(0, sliceRowCount)
                 .filter(row -> sliceRowCount < 3000 || row % 3 != 0)
@@ -54,18 +57,11 @@ class DataFileTest {
         assertThat(writer.finish()).isEqualTo(output.size());
 
         Path path = Files.write(directory.resolve("data"), output.toByteArray());
-        try (Arena arena = Arena.ofShared();
-                FileChannel channel = FileChannel.open(path)) {
-            DataFile file = DataFile.open(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), "data");
+        try (CheckedFile content = new CheckedFile(Disk.LOCAL.openTemporaryFile(path), "data")) {
+            DataFile file = DataFile.open(content);
             assertThat(readColumns(file)).isEqualTo(expected);
-            assertThat(file.findColumn(99)).isNull();
-            long nextAddress = ((FileColumn) file.peekColumn(0)).locateColumn().address();
-            for (int columnId = 0; columnId < RandomColumn.SHAPE_COUNT; columnId++) {
-                MemorySegment column = ((FileColumn) file.peekColumn(columnId)).locateColumn();
-                assertThat(column.address()).isEqualTo(nextAddress);
-                nextAddress += column.byteSize();
-            }
-            assertThat(file.readSection(SECTION_ID).address()).isEqualTo(nextAddress);
+            assertThat(file.openColumn(99, POOL)).isNull();
+            file.verifyChecksums();
         }
     }
 
@@ -86,11 +82,25 @@ class DataFileTest {
                 assertThat(readColumns(openFile(damaged))).isEqualTo(expected);
             } catch (LivemirrorException e) {
                 assertThat(e.getSqlState()).isIn(SqlState.DATA_CORRUPTED, SqlState.FEATURE_NOT_SUPPORTED);
-                assertThat(e).hasMessageContaining("data file small");
+                assertThat(e).hasMessageStartingWith("small ");
                 reportedCount++;
             }
         }
         assertThat(reportedCount).isGreaterThan(2800);
+    }
+
+    @Test
+    void damageAfterAReadIsFoundByTheNextLoad() throws IOException {
+        byte[] content = createSmallFile();
+        POOL.evictAllBuffers();
+        DataFile file = openFile(content);
+        List<List<Object>> expected = readColumns(file);
+        content[10] ^= 1;
+        assertThat(readColumns(file)).isEqualTo(expected);
+        POOL.evictAllBuffers();
+        assertThatThrownBy(() -> readColumns(file))
+                .isInstanceOf(UnreadableFileException.class)
+                .hasMessageContaining("block 0 of column 2");
     }
 
     @Test
@@ -115,15 +125,18 @@ class DataFileTest {
     }
 
     private static DataFile openFile(byte[] content) {
-        return DataFile.open(MemorySegment.ofArray(content), "small");
+        return DataFile.open(new CheckedFile(ReadableFile.wrapSegment(MemorySegment.ofArray(content)), "small"));
     }
 
     private static List<List<Object>> readColumns(DataFile file) {
-        assertThat(file.readSection(SECTION_ID).toArray(Layouts.BYTE)).isEqualTo(SECTION);
+        assertThat(file.readSection(SECTION_ID)).isEqualTo(ByteBuffer.wrap(SECTION));
         List<List<Object>> columns = new ArrayList<>();
         for (int columnId = 0; columnId < RandomColumn.SHAPE_COUNT; columnId++) {
-            EncodedColumn column = file.findColumn(columnId);
+            EncodedColumn column = file.openColumn(columnId, POOL);
             columns.add(column == null ? null : RandomColumn.decodeAll(column));
+            if (column != null) {
+                column.releaseBlocks();
+            }
         }
         return columns;
     }

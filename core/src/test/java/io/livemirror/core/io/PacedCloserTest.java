@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class PacedCloserTest {
     @Test
-    void closesOneResourceAtATimeAndLeavesOverflowToTheCaller() {
+    void closesOneResourceAtATimeAndNeverOnTheCallingThread() {
         PacedCloser closer = new PacedCloser("closer", 2);
         List<String> closedNames = new CopyOnWriteArrayList<>();
         CompletableFuture<Boolean> firstStarted = new CompletableFuture<>();
@@ -23,12 +23,13 @@ class PacedCloserTest {
         firstStarted.join();
 
         closer.scheduleClose(() -> closedNames.add("second"));
-        closer.scheduleClose(() -> lastClosed.complete(true));
+        closer.scheduleClose(() -> closedNames.add("third"));
         closer.scheduleClose(() -> closedNames.add("overflow"));
-        assertThat(closedNames).containsExactly("overflow");
+        closer.scheduleClose(() -> lastClosed.complete(true));
+        assertThat(closedNames).isEmpty();
 
         firstReleased.complete(true);
         lastClosed.join();
-        assertThat(closedNames).containsExactly("overflow", "first", "second");
+        assertThat(closedNames).containsExactly("first", "second", "third", "overflow");
     }
 }

@@ -23,6 +23,7 @@ import io.livemirror.execution.scan.ScanFilter.NullTest;
 import io.livemirror.storage.RowGroupView;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's scan of row groups. A block is skipped if its statistics allow, filtered as a bitmap on its encoded
@@ -39,7 +40,7 @@ public final class RowGroupScanner {
     private final boolean[] isPredicateDeferred;
     private final ColumnFilter[] runtimeFilters;
     private final VectorBuffer[] outputBuffers;
-    private final ColumnBlock[] outputBlocks;
+    private final @Nullable ColumnBlock[] outputBlocks;
     private final VectorBuffer longBuffer = new VectorBuffer(DataType.BIGINT);
     private final BlockSelection selection = new BlockSelection();
     private long[] visibility = {};
@@ -108,6 +109,7 @@ public final class RowGroupScanner {
             if (blockIndex >= chunkEnd) {
                 chunkStart = blockIndex;
                 chunkEnd = Math.min(endBlockIndex, chunkStart + CHUNK_BLOCK_COUNT);
+                releaseBlocks(columns);
                 context.yieldToScheduler();
                 copyVisibility(view, chunkStart << BLOCK_SHIFT, Math.min(toRow, chunkEnd << BLOCK_SHIFT));
             }
@@ -123,7 +125,7 @@ public final class RowGroupScanner {
                 decodeBlock(columns, blockIndex, sink);
             }
         }
-        flushRows(sink);
+        flushRows(columns, sink);
     }
 
     /**
@@ -158,7 +160,7 @@ public final class RowGroupScanner {
                 columns[column].gather(rows, 0, rowCount, outputBuffers[column]);
             }
             bufferedRowCount = rowCount;
-            flushRows(sink);
+            flushRows(columns, sink);
         }
     }
 
@@ -312,37 +314,55 @@ public final class RowGroupScanner {
         int count = selection.getCount();
         long byteCount = 0;
         for (int column = 0; column < outputBlocks.length; column++) {
-            outputBlocks[column] = columns[column].getBlock(blockIndex);
-            byteCount += outputBlocks[column].estimateDecodedBytes(selection);
+            outputBlocks[column] = null;
+            byteCount += getOutputBlock(columns, column, blockIndex).estimateDecodedBytes(selection);
         }
         long maxBytes = context.computeBatchBytes(outputBytes);
         if (bufferedRowCount + count > Batch.TARGET_ROW_COUNT || bufferedBytes + byteCount > maxBytes) {
-            flushRows(sink);
+            flushRows(columns, sink);
         }
         if (byteCount > maxBytes) {
-            decodeInParts(Math.ceilDiv(byteCount, count), sink);
+            decodeInParts(columns, blockIndex, Math.ceilDiv(byteCount, count), sink);
             return;
         }
         recordRows(count, byteCount);
         for (int column = 0; column < outputBlocks.length; column++) {
-            outputBlocks[column].decodeSelected(selection, outputBuffers[column]);
+            getOutputBlock(columns, column, blockIndex).decodeSelected(selection, outputBuffers[column]);
         }
         if (bufferedRowCount >= Batch.TARGET_ROW_COUNT / 2) {
-            flushRows(sink);
+            flushRows(columns, sink);
         }
     }
 
     /** Outputs the selected rows of {@link #outputBlocks}, which are too wide for one batch. */
-    private void decodeInParts(long rowBytes, BatchSink sink) {
+    private void decodeInParts(EncodedColumn[] columns, int blockIndex, long rowBytes, BatchSink sink) {
         int[] rowIndexes = selection.getRowIndexes();
         for (int from = 0; from < selection.getCount(); ) {
             int count = Math.clamp(context.computeBatchBytes(outputBytes) / rowBytes, 1, selection.getCount() - from);
             recordRows(count, count * rowBytes);
             for (int column = 0; column < outputBlocks.length; column++) {
-                outputBlocks[column].gather(rowIndexes, from, from + count, outputBuffers[column]);
+                getOutputBlock(columns, column, blockIndex)
+                        .gather(rowIndexes, from, from + count, outputBuffers[column]);
             }
-            flushRows(sink);
+            flushRows(columns, sink);
             from += count;
+        }
+    }
+
+    private ColumnBlock getOutputBlock(EncodedColumn[] columns, int column, int blockIndex) {
+        ColumnBlock block = outputBlocks[column];
+        if (block == null) {
+            block = columns[column].getBlock(blockIndex);
+            outputBlocks[column] = block;
+        }
+        return block;
+    }
+
+    /** A thread that waits for a slot or for a client keeps nothing in the buffer pool. */
+    private void releaseBlocks(EncodedColumn[] columns) {
+        Arrays.fill(outputBlocks, null);
+        for (EncodedColumn column : columns) {
+            column.releaseBlocks();
         }
     }
 
@@ -354,7 +374,7 @@ public final class RowGroupScanner {
         ThreadBudget.reserveForVector(bufferedBytes, 2);
     }
 
-    private void flushRows(BatchSink sink) {
+    private void flushRows(EncodedColumn[] columns, BatchSink sink) {
         if (bufferedRowCount == 0) {
             return;
         }
@@ -362,6 +382,7 @@ public final class RowGroupScanner {
         for (int column = 0; column < vectors.length; column++) {
             vectors[column] = outputBuffers[column].toVector();
         }
+        releaseBlocks(columns);
         sink.accept(new Batch(vectors, bufferedRowCount));
         discardRows();
     }

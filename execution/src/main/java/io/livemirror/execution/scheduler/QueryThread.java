@@ -1,5 +1,6 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.thread.ThreadBudget;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A thread of the {@link QueryScheduler}. Its OS priority can be lowered, so that replay preempts it, but not raised. */
-final class QueryThread extends Thread {
+final class QueryThread extends Thread implements IoClass.Provider {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
@@ -67,6 +68,11 @@ final class QueryThread extends Thread {
         while (hasRun) {
             hasRun = runRequest(pool.waitForNextRequest(this));
         }
+    }
+
+    @Override
+    public IoClass getIoClass() {
+        return currentTask != null && currentTask.hasFreshnessLimit() ? IoClass.FRESH_QUERY : IoClass.SCAN;
     }
 
     boolean isInBackground() {

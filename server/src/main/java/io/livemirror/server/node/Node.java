@@ -191,9 +191,8 @@ final class Node {
 
     private ObjectStore openObjectStore(DataDirectory directory) throws IOException {
         ObjectStore objectStore = config.s3() == null
-                ? DirectoryObjectStore.openForNode(
-                        Objects.requireNonNull(config.objectDirectory()), directory.resolve("object-cache"))
-                : new S3ObjectStore(config.s3(), directory.resolve("object-cache"));
+                ? new DirectoryObjectStore(Objects.requireNonNull(config.objectDirectory()))
+                : new S3ObjectStore(config.s3(), directory.resolve("object-cache"), diskSpace);
         ObjectStoreCheck.checkPutIfAbsent(objectStore);
         return objectStore;
     }

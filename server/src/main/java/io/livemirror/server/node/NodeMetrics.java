@@ -8,6 +8,7 @@ import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.PinStatus;
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.session.QueryMetrics;
 import io.livemirror.session.SqlService;
 import io.livemirror.storage.MemoryUsage;
@@ -191,6 +192,24 @@ final class NodeMetrics {
         addGauge("storage.memory.bytes", description, Tags.of("use", "write_buffers"), usage.writeBufferBytes());
         addGauge("storage.memory.bytes", description, Tags.of("use", "primary_index"), usage.primaryIndexBytes());
         addGauge("storage.memory.bytes", description, Tags.of("use", "history"), usage.historyBytes());
+        BufferPool pool = storage.getBufferPool();
+        for (BufferPool.Region region : BufferPool.Region.values()) {
+            addGauge(
+                    "buffer.pool.bytes",
+                    "Memory of the buffer pool by region",
+                    Tags.of("region", region.name().toLowerCase(Locale.ROOT)),
+                    pool.getUsedBytes(region));
+        }
+        addGauge(
+                "buffer.pool.capacity.bytes",
+                "The storage memory that write buffers and recent keys leave to the buffer pool",
+                Tags.empty(),
+                pool.getCapacityBytes());
+        addCounter(
+                "buffer.pool.loaded.bytes",
+                "Bytes read into the buffer pool, from the page cache or the disk",
+                Tags.empty(),
+                pool.getLoadedBytes());
         addGauge(
                 "storage.memory.limit.bytes",
                 "The storage budget, at which ingest gets backpressure",

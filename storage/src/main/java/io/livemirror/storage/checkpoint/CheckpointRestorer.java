@@ -1,12 +1,12 @@
 package io.livemirror.storage.checkpoint;
 
 import io.livemirror.core.error.UnreadableFileException;
-import io.livemirror.objectstore.PartialMapping.Download;
+import io.livemirror.core.file.SequentialReader;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.maintenance.IndexPlanner;
 import io.livemirror.storage.maintenance.IndexRunTask;
-import io.livemirror.storage.memory.Mapping;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
@@ -20,10 +20,10 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
@@ -84,7 +84,7 @@ final class CheckpointRestorer {
         try {
             context.objects().openObjects(stored.files(), this::openRowGroup, groups::add);
         } finally {
-            // After a failure, closing the store unmaps them.
+            // After a failure, closing the store closes them.
             table.replaceGroups(List.of(), groups);
         }
         if (withIndex) {
@@ -104,7 +104,7 @@ final class CheckpointRestorer {
 
     private RowGroup openRowGroup(RangeObject object) throws IOException {
         FileData file =
-                openRequired(object, _ -> FileData.openObject(context.objects(), object.name(), Download.BACKGROUND));
+                openRequired(object, _ -> FileData.openObject(context.objects(), object.name(), Caching.BACKGROUND));
         return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), manifest.horizon(), object);
     }
 
@@ -119,22 +119,15 @@ final class CheckpointRestorer {
     }
 
     private void applyDeletions() throws IOException {
-        List<Mapping> mappings = new ArrayList<>();
-        try {
-            List<MemorySegment> payloads = new ArrayList<>();
-            for (ObjectName name : manifest.deletionObjects()) {
-                mappings.add(context.objects().openObject(name, mapping -> {
-                    payloads.add(Envelope.readPayload(
-                            mapping.getSegment(), context.objects().formatKey(name)));
-                    return mapping;
-                }));
-            }
-            DeletionObjectReader reader = new DeletionObjectReader(context, tables, manifest.horizon());
-            for (MemorySegment payload : payloads) {
+        DeletionObjectReader reader = new DeletionObjectReader(context, tables, manifest.horizon());
+        for (ObjectName name : manifest.deletionObjects()) {
+            var opened = context.objects()
+                    .openObject(
+                            name, Caching.IMMEDIATE, (file, pool) -> Map.entry(file, Envelope.openPayload(file, pool)));
+            try (var _ = opened.getKey();
+                    SequentialReader payload = new SequentialReader(opened.getValue())) {
                 reader.applyObject(payload);
             }
-        } finally {
-            mappings.forEach(Mapping::close);
         }
     }
 

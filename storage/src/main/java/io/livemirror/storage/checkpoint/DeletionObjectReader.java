@@ -1,6 +1,6 @@
 package io.livemirror.storage.checkpoint;
 
-import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.file.SequentialReader;
 import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.maintenance.HistorySpillTask;
 import io.livemirror.storage.memory.PairArray;
@@ -10,10 +10,11 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the objects of a {@link DeletionObjectWriter} to restored tables, oldest first. Consecutive objects can repeat
@@ -30,7 +31,7 @@ final class DeletionObjectReader {
     private final NavigableMap<RowGroup, PairArray> pendingDeletions =
             new TreeMap<>(Comparator.comparingLong(RowGroup::getFirstRowId));
 
-    private MemorySegment payload = MemorySegment.NULL;
+    private @Nullable SequentialReader payload;
     private long position;
     private long unspilledEntryCount;
 
@@ -40,7 +41,7 @@ final class DeletionObjectReader {
         this.horizon = horizon;
     }
 
-    void applyObject(MemorySegment objectPayload) throws IOException {
+    void applyObject(SequentialReader objectPayload) throws IOException {
         payload = objectPayload;
         position = 0;
         for (long tableId = readVarint() - 1; tableId >= 0; tableId = readVarint() - 1) {
@@ -113,7 +114,7 @@ final class DeletionObjectReader {
     private long readVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
-            byte next = payload.get(Layouts.BYTE, position++);
+            byte next = (byte) Objects.requireNonNull(payload).readLong(position++);
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {
                 return value;

@@ -5,8 +5,6 @@ import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +21,9 @@ public record ObjectRecovery(SourceObjects objects) {
             if (checkpoint == null) {
                 checkpoint = name.kind() == ObjectName.Kind.CHECKPOINT ? name : null;
             } else if (name.kind() == ObjectName.Kind.POSITION && name.uploadTerm() == checkpoint.uploadTerm()) {
-                MemorySegment position =
-                        Envelope.readPayload(MemorySegment.ofArray(objects.readObject(name)), objects.formatKey(name));
+                byte[] position = Envelope.readPayload(objects.readObject(name), objects.formatKey(name));
                 return new StoredCheckpoint(
-                        checkpoint.toString(),
-                        position.toArray(ValueLayout.JAVA_BYTE),
-                        newestFirst.getFirst().uploadTerm());
+                        checkpoint.toString(), position, newestFirst.getFirst().uploadTerm());
             }
         }
         return null;

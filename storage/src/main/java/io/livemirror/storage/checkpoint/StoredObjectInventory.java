@@ -1,15 +1,13 @@
 package io.livemirror.storage.checkpoint;
 
 import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.storage.CheckpointContents;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.ObjectInventory;
-import io.livemirror.storage.memory.Mapping;
 import io.livemirror.storage.object.ObjectName;
-import io.livemirror.storage.object.ObjectVerifier;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,13 +113,7 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
 
     @Override
     public long verifyObject(ObjectName name) throws IOException {
-        try {
-            byte[] content = objects.readObject(name);
-            ObjectVerifier.verifyObject(objects.formatKey(name), MemorySegment.ofArray(content));
-            return content.length;
-        } catch (NoSuchFileException _) {
-            throw UnreadableFileException.createMissing(objects.formatKey(name));
-        }
+        return IoClass.SCAN.callAction(() -> objects.verifyStoredObject(name));
     }
 
     @Override
@@ -130,18 +122,13 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
             verifyObject(name);
             return true;
         } catch (UnreadableFileException damage) {
-            try (Mapping copy = objects.openObject(name, mapping -> verifyCopy(name, mapping))) {
-                objects.restoreObject(name, copy.getSegment());
+            try {
+                IoClass.MAINTENANCE.runAction(() -> objects.uploadLocalCopy(name));
                 LOGGER.warn("Repaired an object from this node's copy: {}", damage.getMessage());
                 return true;
             } catch (NoSuchFileException | UnreadableFileException _) {
                 return false;
             }
         }
-    }
-
-    private Mapping verifyCopy(ObjectName name, Mapping mapping) {
-        ObjectVerifier.verifyObject(objects.formatKey(name), mapping.getSegment());
-        return mapping;
     }
 }

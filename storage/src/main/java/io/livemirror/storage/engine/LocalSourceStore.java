@@ -1,6 +1,7 @@
 package io.livemirror.storage.engine;
 
 import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.BatchReplay;
@@ -16,7 +17,6 @@ import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
-import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.prefetch.BatchPrefetcher;
@@ -54,14 +54,13 @@ final class LocalSourceStore implements SourceStore {
             StoreListener listener,
             Executor background,
             Semaphore rewritePermits,
-            DiskActivity diskActivity,
-            RecentPages recentPages) {
+            DiskActivity diskActivity) {
         this.context = context;
         this.listener = listener;
         tables = new SourceTables(context);
         role = new UploaderRole(context.snapshots());
         this.diskActivity = diskActivity;
-        prefetcher = new BatchPrefetcher(context, tables, recentPages);
+        prefetcher = new BatchPrefetcher(context, tables);
         jobs = new JobRunner(context, background, listener::onWorkAvailable, role);
         MaintenanceContext maintenance = new MaintenanceContext(context, jobs, role, rewritePermits);
         scheduler = new MaintenanceScheduler(maintenance, tables);
@@ -70,7 +69,7 @@ final class LocalSourceStore implements SourceStore {
     }
 
     void restoreCheckpoint(String checkpointName, boolean withIndex) throws IOException {
-        checkpoints.restoreCheckpoint(checkpointName, withIndex);
+        IoClass.MAINTENANCE.runAction(() -> checkpoints.restoreCheckpoint(checkpointName, withIndex));
     }
 
     @Override
@@ -113,7 +112,7 @@ final class LocalSourceStore implements SourceStore {
         long transferCount = diskActivity.beginStep();
         List<Prefetch> prefetches = prefetcher.prefetchBatches(batches);
         diskActivity.endStep(transferCount);
-        context.budget().releaseFreePages();
+
         return prefetches;
     }
 
@@ -160,6 +159,7 @@ final class LocalSourceStore implements SourceStore {
             return true;
         }
         damage.checkDamage();
+        context.budget().balancePools();
         role.announceUploads(listener);
         checkpoints.startJobs();
         return scheduler.doStep(checkpoints.isCheckpointWaiting());

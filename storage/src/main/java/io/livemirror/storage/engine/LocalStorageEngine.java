@@ -1,5 +1,6 @@
 package io.livemirror.storage.engine;
 
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.ObjectStore;
@@ -15,7 +16,6 @@ import io.livemirror.storage.checkpoint.ObjectRecovery;
 import io.livemirror.storage.checkpoint.StoredObjectInventory;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.memory.MemoryBudget;
-import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.DroppedSources;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
@@ -44,7 +44,7 @@ public final class LocalStorageEngine implements StorageEngine {
     private final MemoryBudget budget;
     private final SpillDirectory spillDirectory;
     private final ObjectReferences references = new ObjectReferences();
-    private final RecentPages recentPages = new RecentPages();
+
     private final Semaphore rewritePermits = new Semaphore(MAX_CONCURRENT_REWRITE_COUNT);
 
     /** Empties the spill directory. The caller owns {@code background}, which must run every task that it accepts. */
@@ -89,8 +89,8 @@ public final class LocalStorageEngine implements StorageEngine {
         SourceObjects objects = createObjects(sourceId);
         SourceContext context =
                 new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
-        LocalSourceStore store = new LocalSourceStore(
-                context, listener, background, rewritePermits, new DiskActivity(disk), recentPages);
+        LocalSourceStore store =
+                new LocalSourceStore(context, listener, background, rewritePermits, new DiskActivity(disk));
         try {
             if (checkpointName != null) {
                 store.restoreCheckpoint(checkpointName, withIndex);
@@ -128,6 +128,11 @@ public final class LocalStorageEngine implements StorageEngine {
     }
 
     @Override
+    public BufferPool getBufferPool() {
+        return budget.getBufferPool();
+    }
+
+    @Override
     public MemoryUsage getMemoryUsage() {
         return budget.getUsage();
     }
@@ -139,6 +144,6 @@ public final class LocalStorageEngine implements StorageEngine {
     }
 
     private SourceObjects createObjects(int sourceId) {
-        return new SourceObjects(objectStore, spillDirectory, references, sourceId);
+        return new SourceObjects(objectStore, spillDirectory, references, budget.getBufferPool(), sourceId);
     }
 }

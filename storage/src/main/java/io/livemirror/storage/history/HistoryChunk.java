@@ -1,23 +1,39 @@
 package io.livemirror.storage.history;
 
+import io.livemirror.core.file.CheckedFile;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A contiguous array of (timestamp, value) entries in timestamp order, on the heap or spilled to a mapped file. */
+/** A contiguous array of (timestamp, value) entries in timestamp order, on the heap or spilled to a local file. */
 public final class HistoryChunk {
     private static final VarHandle ENTRY_COUNT =
             FieldHandles.findField(MethodHandles.lookup(), "entryCount", int.class);
 
     private final long firstTimestamp;
     private volatile long @Nullable [] heapEntries;
-    private @Nullable MemorySegment spilledEntries;
+    private @Nullable SpilledEntries spilledEntries;
 
     @SuppressWarnings("UnusedVariable") // It is accessed through ENTRY_COUNT.
     private int entryCount;
+
+    private record SpilledEntries(CheckedFile file, long position, int checksum, long lastTimestamp) {
+        long[] readEntries(int count) {
+            long[] entries = new long[2 * count];
+            try {
+                file.readRange(position, entries.length * Long.BYTES, checksum, "a chunk")
+                        .asLongBuffer()
+                        .get(entries);
+            } finally {
+                // The file is deleted once it is unreachable.
+                Reference.reachabilityFence(file);
+            }
+            return entries;
+        }
+    }
 
     HistoryChunk(long firstTimestamp, long[] entries) {
         this.firstTimestamp = firstTimestamp;
@@ -42,15 +58,13 @@ public final class HistoryChunk {
         long[] entries = heapEntries;
         return entries != null
                 ? entries
-                : Objects.requireNonNull(spilledEntries).toArray(ValueLayout.JAVA_LONG_UNALIGNED);
+                : Objects.requireNonNull(spilledEntries).readEntries(getEntryCount());
     }
 
     long getLastTimestamp() {
         long[] entries = heapEntries;
         int index = 2 * (getEntryCount() - 1);
-        return entries != null
-                ? entries[index]
-                : Objects.requireNonNull(spilledEntries).getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, index);
+        return entries != null ? entries[index] : Objects.requireNonNull(spilledEntries).lastTimestamp;
     }
 
     long getHeapBytes() {
@@ -71,9 +85,9 @@ public final class HistoryChunk {
         return MemorySegment.ofArray(loadEntries()).asSlice(0, 2L * Long.BYTES * getEntryCount());
     }
 
-    /** Replaces the heap array with {@code copy} of {@link #getContent}. Concurrent readers may use either. */
-    public void moveTo(MemorySegment copy) {
-        spilledEntries = copy;
+    /** Replaces the heap array with the copy of {@link #getContent} in {@code file}. Concurrent readers may use either. */
+    public void moveTo(CheckedFile file, long position, int checksum) {
+        spilledEntries = new SpilledEntries(file, position, checksum, getLastTimestamp());
         heapEntries = null;
     }
 

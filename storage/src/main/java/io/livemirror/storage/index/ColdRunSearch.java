@@ -1,6 +1,6 @@
 package io.livemirror.storage.index;
 
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.core.file.PagedRange;
 import io.livemirror.storage.memory.PageLoader;
 
 /**
@@ -56,8 +56,8 @@ public final class ColdRunSearch {
                     return SUSPENDED;
                 }
             } else if (entryIndex < endEntryIndex
-                    && partition.readCodeOffset(entryIndex) == partition.getCodeOffset(code)) {
-                return partition.readRowId(entryIndex++);
+                    && partition.readCodeOffset(getPayload(), entryIndex) == partition.getCodeOffset(code)) {
+                return partition.readRowId(getPayload(), entryIndex++);
             } else {
                 stage = Stage.NEXT_PARTITION;
             }
@@ -72,10 +72,10 @@ public final class ColdRunSearch {
                     yield requestDirectory(partition, pages);
                 }
                 stage = Stage.FILTER;
-                yield pages.requestSharedRange(partition.getFilterWordAddress(hash), Long.BYTES);
+                yield pages.requestRange(getPayload(), partition.getFilterWordOffset(hash), Long.BYTES);
             }
             case FILTER -> {
-                long word = NativeMemory.getLong(partition.getFilterWordAddress(hash));
+                long word = getPayload().readLong(partition.getFilterWordOffset(hash));
                 if ((CodeHashes.getFilterMask(hash) & ~word) == 0) {
                     yield requestDirectory(partition, pages);
                 }
@@ -83,25 +83,31 @@ public final class ColdRunSearch {
                 yield false;
             }
             case DIRECTORY -> {
-                int bounds = NativeMemory.getInt(partition.getDirectoryAddress(partition.getBucket(code)));
+                int bounds = (int) getPayload().readLong(partition.getDirectoryOffset(partition.getBucket(code)));
                 entryIndex = bounds & 0xFFFF;
                 endEntryIndex = bounds >>> Short.SIZE;
                 stage = Stage.BUCKET;
-                long address = partition.getEntryAddress(entryIndex);
+                long offset = partition.getEntryOffset(entryIndex);
                 // Entries are read 8 bytes at a time.
-                yield pages.requestRange(address, partition.getEntryAddress(endEntryIndex) + Long.BYTES - address);
+                yield pages.requestRange(
+                        getPayload(), offset, partition.getEntryOffset(endEntryIndex) + Long.BYTES - offset);
             }
             default -> {
-                entryIndex = partition.findFirstEntry(entryIndex, endEntryIndex, partition.getCodeOffset(code));
+                entryIndex = partition.findFirstEntry(
+                        getPayload(), entryIndex, endEntryIndex, partition.getCodeOffset(code));
                 stage = Stage.ENTRY;
                 yield false;
             }
         };
     }
 
+    private PagedRange getPayload() {
+        return runs[runIndex].getPayload();
+    }
+
     private boolean requestDirectory(RunPartition partition, PageLoader pages) {
         stage = Stage.DIRECTORY;
-        return pages.requestSharedRange(partition.getDirectoryAddress(partition.getBucket(code)), Integer.BYTES);
+        return pages.requestRange(getPayload(), partition.getDirectoryOffset(partition.getBucket(code)), Integer.BYTES);
     }
 
     private boolean selectNextPartition() {

@@ -1,19 +1,20 @@
 package io.livemirror.storage.index;
 
-import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.PagedRange;
+import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.memory.CacheLines;
-import io.livemirror.storage.memory.Mapping;
-import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.object.Envelope;
+import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable (key code, row id) entries of one row id range, sorted by code, in a mapped file. An entry whose row has
+ * The immutable (key code, row id) entries of one row id range, sorted by code, in a file. An entry whose row has
  * since been deleted is skipped by its reader, so runs have no tombstones.
  *
  * <p>The payload is the {@link RunPartition}s; then the minimum code, maximum code and entry count of each; then the
@@ -23,44 +24,44 @@ public final class IndexRun implements AutoCloseable {
     private static final int LONGS_PER_RECORD = 3;
     private static final int LONGS_PER_SUMMARY = 4;
 
-    private final Mapping mapping;
+    private final CheckedFile file;
+    private final PagedRange payload;
     private final @Nullable RangeObject object;
-    private final String description;
+
     private final long firstRowId;
     private final long endRowId;
     private final long entryCount;
     private final RunPartition[] partitions;
     private final long minCode;
     private final long maxCode;
-    /** For each partition, its maximum code, minimum code, filter address and filter words: half a cache line. */
+    /** For each partition, its maximum code, minimum code, filter offset and filter words: half a cache line. */
     private final long[] summaries;
 
     private long firstVersionNumber;
 
-    /** Verifies and opens the run in {@code mapping}, which it then owns. {@code object} is null for a local run. */
-    public IndexRun(Mapping mapping, @Nullable RangeObject object, String description) {
-        this.mapping = mapping;
+    /** Verifies and opens the run in {@code file}, which it then owns. {@code object} is null for a local run. */
+    IndexRun(CheckedFile file, BufferPool pool, @Nullable RangeObject object) {
+        this.file = file;
         this.object = object;
-        this.description = description;
-        NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.RANDOM_ACCESS);
-        // This maps every page, so the replay thread takes no page fault for a run that stays cached.
-        MemorySegment payload = Envelope.readPayload(mapping.getSegment(), description);
+        file.file().retainFrom(0);
+        payload = Envelope.openPayload(file, pool);
+        payload.preloadPages();
         long[] footer = readRecords(payload, 1);
         firstRowId = footer[0];
         endRowId = footer[1];
         partitions = new RunPartition[(int) footer[2]];
         summaries = new long[partitions.length * LONGS_PER_SUMMARY];
         long[] records = readRecords(payload, partitions.length + 1);
-        long address = payload.address();
+        long position = 0;
         long totalCount = 0;
         for (int index = 0; index < partitions.length; index++) {
             int offset = index * LONGS_PER_RECORD;
             RunPartition partition = new RunPartition(
-                    records[offset], records[offset + 1], (int) records[offset + 2], firstRowId, endRowId, address);
+                    records[offset], records[offset + 1], (int) records[offset + 2], firstRowId, endRowId, position);
             partitions[index] = partition;
-            long[] summary = {partition.maxCode, partition.minCode, address, partition.filterWordCount};
+            long[] summary = {partition.maxCode, partition.minCode, position, partition.filterWordCount};
             System.arraycopy(summary, 0, summaries, index * LONGS_PER_SUMMARY, LONGS_PER_SUMMARY);
-            address = partition.getEndAddress();
+            position = partition.getEndOffset();
             totalCount += partition.entryCount;
         }
         entryCount = totalCount;
@@ -70,16 +71,23 @@ public final class IndexRun implements AutoCloseable {
 
     public static IndexRun openObject(SourceObjects objects, RangeObject object) throws IOException {
         return objects.openObject(
-                object.name(), mapping -> new IndexRun(mapping, object, objects.formatKey(object.name())));
+                object.name(), ObjectStore.Caching.IMMEDIATE, (file, pool) -> new IndexRun(file, pool, object));
     }
 
-    private static long[] readRecords(MemorySegment payload, int recordCount) {
-        return payload.asSlice(payload.byteSize() - (long) recordCount * LONGS_PER_RECORD * Long.BYTES)
-                .toArray(Layouts.LONG);
+    /** Keeps what has been written to {@code output} on the local disk. {@code name} identifies it in errors. */
+    public static IndexRun openLocally(SourceObjects objects, ObjectOutput output, String name) throws IOException {
+        return objects.openLocally(output, name, (file, pool) -> new IndexRun(file, pool, null));
     }
 
-    void verifyChecksum() {
-        Envelope.readPayload(mapping.getSegment(), description);
+    private static long[] readRecords(PagedRange payload, int recordCount) {
+        long[] values = new long[recordCount * LONGS_PER_RECORD];
+        Arrays.setAll(
+                values, index -> payload.readLong(payload.getByteSize() - (long) (values.length - index) * Long.BYTES));
+        return values;
+    }
+
+    PagedRange getPayload() {
+        return payload;
     }
 
     RunPartition[] getPartitions() {
@@ -133,7 +141,7 @@ public final class IndexRun implements AutoCloseable {
         return partitionIndex < partitions.length && summaries[partitionIndex * LONGS_PER_SUMMARY + 1] <= code;
     }
 
-    long getFilterWordAddress(int partitionIndex, long hash) {
+    long getFilterWordOffset(int partitionIndex, long hash) {
         int offset = partitionIndex * LONGS_PER_SUMMARY;
         return summaries[offset + 2]
                 + (long) CodeHashes.getFilterWordIndex(hash, (int) summaries[offset + 3]) * Long.BYTES;
@@ -157,7 +165,7 @@ public final class IndexRun implements AutoCloseable {
     }
 
     public long getByteSize() {
-        return mapping.getSegment().byteSize();
+        return file.file().getByteSize();
     }
 
     /** Returns the number of the first source version that has this run. */
@@ -171,6 +179,7 @@ public final class IndexRun implements AutoCloseable {
 
     @Override
     public void close() {
-        mapping.close();
+        payload.releasePages();
+        file.close();
     }
 }

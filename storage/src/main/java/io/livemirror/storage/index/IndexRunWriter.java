@@ -1,8 +1,10 @@
 package io.livemirror.storage.index;
 
+import io.livemirror.core.file.SequentialReader;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.ObjectOutput;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -37,12 +39,23 @@ public final class IndexRunWriter {
      * @param filter selects the row ids to keep
      */
     public void mergeRuns(List<IndexRun> runs, LongPredicate filter) throws IOException {
+        List<SequentialReader> readers =
+                runs.stream().map(run -> new SequentialReader(run.getPayload())).toList();
+        try {
+            mergeEntries(runs, readers.iterator(), filter);
+        } finally {
+            readers.forEach(SequentialReader::close);
+        }
+    }
+
+    private void mergeEntries(List<IndexRun> runs, Iterator<SequentialReader> readers, LongPredicate filter)
+            throws IOException {
         RunCursor[] cursors = new RunCursor[runs.size()];
         int cursorCount = 0;
         long minRowId = firstRowId;
         for (IndexRun run : runs) {
-            run.verifyChecksum();
-            RunCursor cursor = new RunCursor(run.getPartitions(), minRowId, filter);
+
+            RunCursor cursor = new RunCursor(run.getPartitions(), readers.next(), minRowId, filter);
             if (cursor.advanceEntry()) {
                 cursors[cursorCount++] = cursor;
             }
@@ -114,6 +127,7 @@ public final class IndexRunWriter {
     /** Iterates over the kept entries of one run. */
     private static final class RunCursor {
         private final RunPartition[] partitions;
+        private final SequentialReader reader;
         private final long minRowId;
         private final LongPredicate filter;
         private final PairArray entries = new PairArray(1024);
@@ -122,8 +136,9 @@ public final class IndexRunWriter {
         private long code;
         private long rowId;
 
-        RunCursor(RunPartition[] partitions, long minRowId, LongPredicate filter) {
+        RunCursor(RunPartition[] partitions, SequentialReader reader, long minRowId, LongPredicate filter) {
             this.partitions = partitions;
+            this.reader = reader;
             this.minRowId = minRowId;
             this.filter = filter;
         }
@@ -135,7 +150,7 @@ public final class IndexRunWriter {
                         return false;
                     }
                     entries.clear();
-                    partitions[nextPartitionIndex++].decodeEntries(entries);
+                    partitions[nextPartitionIndex++].decodeEntries(reader, entries);
                     nextEntryIndex = 0;
                 }
                 code = entries.getKey(nextEntryIndex);

@@ -1,6 +1,6 @@
 package io.livemirror.storage.index;
 
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.core.memory.NativeMemory;
 
 /**
  * The buckets of a {@link RecentKeyTable}. A bucket is a header of two words and 15 entries of a code and a row id.

@@ -13,6 +13,7 @@ import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowData;
+import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.RowSelection;
 import java.util.Arrays;
 import java.util.List;
@@ -176,12 +177,12 @@ public final class KeyCoder {
 
     /** Returns whether a stored row has the normalized key at {@code keyIndex}. */
     public boolean hasStoredKey(RowData data, int rowIndex, ColumnVector[] keys, int keyIndex) {
-        try (RowData reader = data.openReader()) {
+        try (RowReader reader = data.openReader()) {
             return hasKeyValues(reader, rowIndex, keys, keyIndex);
         }
     }
 
-    private boolean hasKeyValues(RowData data, int rowIndex, ColumnVector[] keys, int keyIndex) {
+    private boolean hasKeyValues(RowReader data, int rowIndex, ColumnVector[] keys, int keyIndex) {
         for (int index = 0; index < keys.length; index++) {
             ColumnSchema column = columns.get(index);
             if (ValueOrder.isIdentity(column.type().getStoredType())) {

@@ -1,10 +1,12 @@
 package io.livemirror.storage.index;
 
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.core.file.PagedRange;
+import io.livemirror.core.file.SequentialReader;
 import io.livemirror.storage.memory.PairArray;
+import java.util.Arrays;
 
 /**
- * Up to {@link #MAX_ENTRY_COUNT} consecutive entries of an index run, read in place.
+ * Up to {@link #MAX_ENTRY_COUNT} consecutive entries of an index run.
  *
  * <pre>
  * filter     12 bits per entry, in 64-bit words
@@ -30,10 +32,10 @@ final class RunPartition {
     final int rowIdBytes;
     private final long firstRowId;
 
-    private final long directoryAddress;
-    private final long entriesAddress;
+    private final long directoryOffset;
+    private final long entriesOffset;
 
-    RunPartition(long minCode, long maxCode, int entryCount, long firstRowId, long endRowId, long address) {
+    RunPartition(long minCode, long maxCode, int entryCount, long firstRowId, long endRowId, long offset) {
         this.minCode = minCode;
         this.maxCode = maxCode;
         this.entryCount = entryCount;
@@ -44,8 +46,8 @@ final class RunPartition {
         codeBytes = Math.ceilDiv(bucketShift, Byte.SIZE);
         rowIdBytes = Math.ceilDiv(countBits(endRowId - firstRowId), Byte.SIZE);
 
-        directoryAddress = address + (long) filterWordCount * Long.BYTES;
-        entriesAddress = directoryAddress + (getBucketCount() + 1L) * Short.BYTES;
+        directoryOffset = offset + (long) filterWordCount * Long.BYTES;
+        entriesOffset = directoryOffset + (getBucketCount() + 1L) * Short.BYTES;
     }
 
     private static int countBits(long value) {
@@ -64,54 +66,59 @@ final class RunPartition {
         return (code - minCode) & ((1L << bucketShift) - 1);
     }
 
-    long getEndAddress() {
-        return getEntryAddress(entryCount);
+    long getEndOffset() {
+        return getEntryOffset(entryCount);
     }
 
-    long getFilterWordAddress(long hash) {
-        return directoryAddress
+    long getFilterWordOffset(long hash) {
+        return directoryOffset
                 - (long) (filterWordCount - CodeHashes.getFilterWordIndex(hash, filterWordCount)) * Long.BYTES;
     }
 
-    /** The 32 bits at this address are the indexes of the bucket's first entry and of the next bucket's. */
-    long getDirectoryAddress(int bucket) {
-        return directoryAddress + (long) bucket * Short.BYTES;
+    /** The 32 bits at this offset are the indexes of the bucket's first entry and of the next bucket's. */
+    long getDirectoryOffset(int bucket) {
+        return directoryOffset + (long) bucket * Short.BYTES;
     }
 
-    long getEntryAddress(int entryIndex) {
-        return entriesAddress + (long) entryIndex * (codeBytes + rowIdBytes);
+    long getEntryOffset(int entryIndex) {
+        return entriesOffset + (long) entryIndex * (codeBytes + rowIdBytes);
     }
 
-    long readCodeOffset(int entryIndex) {
-        return readInteger(getEntryAddress(entryIndex), codeBytes);
+    long readCodeOffset(PagedRange content, int entryIndex) {
+        return truncateInteger(content.readLong(getEntryOffset(entryIndex)), codeBytes);
     }
 
-    long readRowId(int entryIndex) {
-        return firstRowId + readInteger(getEntryAddress(entryIndex) + codeBytes, rowIdBytes);
+    long readRowId(PagedRange content, int entryIndex) {
+        return firstRowId + truncateInteger(content.readLong(getEntryOffset(entryIndex) + codeBytes), rowIdBytes);
     }
 
-    private static long readInteger(long address, int byteCount) {
-        return NativeMemory.getLong(address) & (-1L >>> (Long.SIZE - byteCount * Byte.SIZE));
+    private static long truncateInteger(long word, int byteCount) {
+        return word & (-1L >>> (Long.SIZE - byteCount * Byte.SIZE));
     }
 
     /** Returns the index of the first entry from {@code start} to {@code end} whose offset is at least {@code codeOffset}. */
-    int findFirstEntry(int start, int end, long codeOffset) {
+    int findFirstEntry(PagedRange content, int start, int end, long codeOffset) {
         int low = start;
         for (int length = end - start + 1; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
             // Offsets have at most 63 bits, so the sign of their difference selects the half without a branch.
-            low += half & (int) ((readCodeOffset(low + half - 1) - codeOffset) >> 63);
+            low += half & (int) ((readCodeOffset(content, low + half - 1) - codeOffset) >> 63);
         }
         return low;
     }
 
-    void decodeEntries(PairArray target) {
-        NativeMemory.loadSegment(NativeMemory.getSegment(directoryAddress, getEndAddress() - directoryAddress));
-        for (int bucket = 0; bucket < getBucketCount(); bucket++) {
-            int bounds = NativeMemory.getInt(getDirectoryAddress(bucket));
+    void decodeEntries(SequentialReader reader, PairArray target) {
+        int[] bucketBounds = new int[getBucketCount()];
+        Arrays.setAll(bucketBounds, bucket -> (int) reader.readLong(getDirectoryOffset(bucket)));
+        for (int bucket = 0; bucket < bucketBounds.length; bucket++) {
             long bucketCode = minCode + ((long) bucket << bucketShift);
-            for (int entryIndex = bounds & 0xFFFF; entryIndex < bounds >>> Short.SIZE; entryIndex++) {
-                target.addPair(bucketCode + readCodeOffset(entryIndex), readRowId(entryIndex));
+            for (int entryIndex = bucketBounds[bucket] & 0xFFFF;
+                    entryIndex < bucketBounds[bucket] >>> Short.SIZE;
+                    entryIndex++) {
+                long offset = getEntryOffset(entryIndex);
+                target.addPair(
+                        bucketCode + truncateInteger(reader.readLong(offset), codeBytes),
+                        firstRowId + truncateInteger(reader.readLong(offset + codeBytes), rowIdBytes));
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.livemirror.storage.index;
 
+import io.livemirror.core.file.PagedRange;
 import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.memory.PairArray;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ public final class RunProber {
     private long[] partitionIds = new long[64];
 
     private int[] codeIndexes = new int[64];
+    /** For each candidate, the offset in its run that the stage reads. */
+    private long[] offsets = new long[64];
     /** A stage reads up to two addresses per candidate. */
     private long[] addresses = new long[128];
 
@@ -48,7 +51,7 @@ public final class RunProber {
         for (int runIndex = 0; runIndex < runs.length; runIndex++) {
             collectCandidates(runs[runIndex], runIndex, codes, indexes, count);
         }
-        applyFilters();
+        applyFilters(runs);
         readBucketBounds(runs, codes);
         narrowBuckets(runs, codes);
         loadBuckets(runs);
@@ -89,18 +92,19 @@ public final class RunProber {
             for (int partitionIndex = partitionIndexes[index];
                     run.startsAtOrBefore(partitionIndex, codes[codeIndex]);
                     partitionIndex++) {
-                long address = run.getFilterWordAddress(partitionIndex, hashes[codeIndex]);
-                addCandidate((long) runIndex << Integer.SIZE | partitionIndex, codeIndex, address);
+                long offset = run.getFilterWordOffset(partitionIndex, hashes[codeIndex]);
+                addCandidate((long) runIndex << Integer.SIZE | partitionIndex, codeIndex, offset);
             }
         }
     }
 
-    private void addCandidate(long partitionId, int codeIndex, long address) {
+    private void addCandidate(long partitionId, int codeIndex, long offset) {
         if (candidateCount == partitionIds.length) {
             int capacity = 2 * candidateCount;
             partitionIds = Arrays.copyOf(partitionIds, capacity);
             codeIndexes = Arrays.copyOf(codeIndexes, capacity);
-            addresses = Arrays.copyOf(addresses, 2 * capacity);
+            offsets = Arrays.copyOf(offsets, capacity);
+            addresses = new long[2 * capacity];
             values = new long[2 * capacity];
             bucketBounds = new int[capacity];
             rangeLengths = new int[capacity];
@@ -108,7 +112,7 @@ public final class RunProber {
         }
         partitionIds[candidateCount] = partitionId;
         codeIndexes[candidateCount] = codeIndex;
-        addresses[candidateCount++] = address;
+        offsets[candidateCount++] = offset;
     }
 
     private RunPartition getPartition(IndexRun[] runs, int candidateIndex) {
@@ -116,8 +120,23 @@ public final class RunProber {
         return runs[(int) (partitionId >>> Integer.SIZE)].getPartitions()[(int) partitionId];
     }
 
-    private void applyFilters() {
-        CacheLines.loadAddresses(addresses, candidateCount, values);
+    private PagedRange getPayload(IndexRun[] runs, int candidateIndex) {
+        return runs[(int) (partitionIds[candidateIndex] >>> Integer.SIZE)].getPayload();
+    }
+
+    /** Reads the value at each candidate's offset. */
+    private void readValues(IndexRun[] runs) {
+        for (int index = 0; index < candidateCount; index++) {
+            addresses[index] = getPayload(runs, index).getTouchAddress(offsets[index]);
+        }
+        CacheLines.loadAddresses(addresses, candidateCount, addresses);
+        for (int index = 0; index < candidateCount; index++) {
+            values[index] = getPayload(runs, index).readLong(offsets[index]);
+        }
+    }
+
+    private void applyFilters(IndexRun[] runs) {
+        readValues(runs);
         int keptCount = 0;
         for (int index = 0; index < candidateCount; index++) {
             long missingBits = filterMasks[codeIndexes[index]] & ~values[index];
@@ -130,13 +149,13 @@ public final class RunProber {
 
     private void readBucketBounds(IndexRun[] runs, long[] codes) {
         for (int index = 0; index < candidateCount; index++) {
-            values[index] = getPartition(runs, index).getEntryAddress(0);
+            values[index] = getPartition(runs, index).getEntryOffset(0);
         }
         for (int index = 0; index < candidateCount; index++) {
             RunPartition partition = getPartition(runs, index);
-            addresses[index] = partition.getDirectoryAddress(partition.getBucket(codes[codeIndexes[index]]));
+            offsets[index] = partition.getDirectoryOffset(partition.getBucket(codes[codeIndexes[index]]));
         }
-        CacheLines.loadAddresses(addresses, candidateCount, values);
+        readValues(runs);
     }
 
     /** Skewed keys fill some buckets with thousands of entries, so the searches of those advance together. */
@@ -150,13 +169,14 @@ public final class RunProber {
         for (int count = selectLongRanges(candidateCount); count > 0; count = selectLongRanges(count)) {
             for (int position = 0; position < count; position++) {
                 int index = longRangeIndexes[position];
-                addresses[position] = getPartition(runs, index).getEntryAddress(getMiddleEntryIndex(index));
+                addresses[position] = getPayload(runs, index)
+                        .getTouchAddress(getPartition(runs, index).getEntryOffset(getMiddleEntryIndex(index)));
             }
             CacheLines.loadAddresses(addresses, count, values);
             for (int position = 0; position < count; position++) {
                 int index = longRangeIndexes[position];
                 RunPartition partition = getPartition(runs, index);
-                long difference = partition.readCodeOffset(getMiddleEntryIndex(index))
+                long difference = partition.readCodeOffset(getPayload(runs, index), getMiddleEntryIndex(index))
                         - partition.getCodeOffset(codes[codeIndexes[index]]);
                 int half = rangeLengths[index] >>> 1;
                 bucketBounds[index] += half & (int) (difference >> 63);
@@ -185,8 +205,9 @@ public final class RunProber {
         for (int index = 0; index < candidateCount; index++) {
             RunPartition partition = getPartition(runs, index);
             int start = bucketBounds[index] & 0xFFFF;
-            addresses[2 * index] = partition.getEntryAddress(start);
-            addresses[2 * index + 1] = partition.getEntryAddress(start + rangeLengths[index]);
+            PagedRange payload = getPayload(runs, index);
+            addresses[2 * index] = payload.getTouchAddress(partition.getEntryOffset(start));
+            addresses[2 * index + 1] = payload.getTouchAddress(partition.getEntryOffset(start + rangeLengths[index]));
         }
         CacheLines.loadAddresses(addresses, 2 * candidateCount, values);
     }
@@ -197,10 +218,11 @@ public final class RunProber {
             long codeOffset = partition.getCodeOffset(codes[codeIndexes[index]]);
             int start = bucketBounds[index] & 0xFFFF;
             int end = bucketBounds[index] >>> Short.SIZE;
-            for (int entryIndex = partition.findFirstEntry(start, start + rangeLengths[index], codeOffset);
-                    entryIndex < end && partition.readCodeOffset(entryIndex) == codeOffset;
+            PagedRange payload = getPayload(runs, index);
+            for (int entryIndex = partition.findFirstEntry(payload, start, start + rangeLengths[index], codeOffset);
+                    entryIndex < end && partition.readCodeOffset(payload, entryIndex) == codeOffset;
                     entryIndex++) {
-                matches.addPair(codeIndexes[index], partition.readRowId(entryIndex));
+                matches.addPair(codeIndexes[index], partition.readRowId(payload, entryIndex));
             }
         }
     }

@@ -29,7 +29,8 @@ final class BufferSpillTask implements Task {
         try (RowSelection rows = new RowSelection(group.openData(), group.getRowIds(), rowIndexes);
                 ObjectOutput output = context.objects().createOutput()) {
             FileData.writeFile(output, ((WriteBuffer) rows.data()).getSchema(), List.of(rows));
-            file = new FileData(output.mapLocally(), "pinned write buffer of sourceId=" + context.sourceId());
+            file = FileData.openLocally(
+                    context.objects(), output, "pinned write buffer of sourceId=" + context.sourceId());
         }
     }
 

@@ -1,6 +1,6 @@
 package io.livemirror.storage.maintenance;
 
-import io.livemirror.objectstore.PartialMapping.Download;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.rowgroup.FileData;
@@ -21,7 +21,7 @@ final class FileAdoptionTask extends RowGroupReplacement {
 
     @Override
     protected RowGroup createTarget() throws IOException {
-        FileData file = FileData.openObject(context.objects(), object.name(), Download.IMMEDIATE);
+        FileData file = FileData.openObject(context.objects(), object.name(), Caching.IMMEDIATE);
         return RowGroup.createForAdoptedFile(file, object, timestamp, sources);
     }
 

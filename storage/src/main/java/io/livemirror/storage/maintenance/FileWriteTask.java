@@ -1,7 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.objectstore.PartialMapping.Download;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;
@@ -58,7 +58,7 @@ public final class FileWriteTask extends RowGroupReplacement {
 
     private RowGroup storeFile(ObjectOutput output, long firstRowId, long endRowId) throws IOException {
         if (term == null) {
-            FileData file = new FileData(output.mapLocally(), "spill of sourceId=" + context.sourceId());
+            FileData file = FileData.openLocally(context.objects(), output, "spill of sourceId=" + context.sourceId());
             return RowGroup.createForFile(file, firstRowId, endRowId, timestamp, null);
         }
         SourceObjects objects = context.objects();
@@ -66,7 +66,7 @@ public final class FileWriteTask extends RowGroupReplacement {
                 objects.uploadObject(output, term, isRewrite ? ObjectName.Kind.REWRITE : ObjectName.Kind.FLUSH);
         RangeObject object = new RangeObject(name, firstRowId, endRowId, timestamp);
         return RowGroup.createForFile(
-                FileData.openObject(objects, name, Download.IMMEDIATE), firstRowId, endRowId, timestamp, object);
+                FileData.openObject(objects, name, Caching.IMMEDIATE), firstRowId, endRowId, timestamp, object);
     }
 
     @Override

@@ -1,24 +1,33 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.storage.history.HistoryChunk;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves all of a source's history from the heap to one local file, which is needed while the horizon stands still.
- * Readers can use a chunk at any time, so the file is unmapped by the garbage collector.
+ * Readers can use a chunk at any time, so the file is closed by the garbage collector.
  */
 public final class HistorySpillTask implements Task {
+    private static final Cleaner CLEANER = Cleaner.create();
+
     private final SourceContext context;
     private final List<HistoryChunk> chunks = new ArrayList<>();
-    private MemorySegment spilled = MemorySegment.NULL;
+    private final IntArrayList checksums = new IntArrayList();
+    private @Nullable CheckedFile spilled;
 
     public HistorySpillTask(SourceContext context, List<TableStore> tables) {
         this.context = context;
@@ -35,18 +44,23 @@ public final class HistorySpillTask implements Task {
     public void prepare() throws IOException {
         try (ObjectOutput output = context.objects().createOutput()) {
             for (HistoryChunk chunk : chunks) {
-                output.writeSegment(chunk.getContent());
+                byte[] content = chunk.getContent().toArray(Layouts.BYTE);
+                checksums.addInt(CheckedFile.computeChecksum(MemorySegment.ofArray(content)));
+                output.write(content);
             }
-            spilled = output.mapLocally(Arena.ofAuto());
+            ReadableFile file = output.openLocalFile();
+            spilled = new CheckedFile(file, "spilled history of sourceId=" + context.sourceId());
+            CLEANER.register(spilled, file::close);
         }
     }
 
     @Override
     public void install() {
         long offset = 0;
-        for (HistoryChunk chunk : chunks) {
+        for (int index = 0; index < chunks.size(); index++) {
+            HistoryChunk chunk = chunks.get(index);
             long size = chunk.getContent().byteSize();
-            chunk.moveTo(spilled.asSlice(offset, size));
+            chunk.moveTo(Objects.requireNonNull(spilled), offset, checksums.getInt(index));
             offset += size;
         }
     }

@@ -109,7 +109,8 @@ public final class IndexRunTask implements Task {
                 entryWriter.writeEntries(writer, timestamp);
                 writer.finishRun();
                 if (destination.term == null) {
-                    return new IndexRun(output.mapLocally(), null, "local index run of sourceId=" + context.sourceId());
+                    return IndexRun.openLocally(
+                            context.objects(), output, "local index run of sourceId=" + context.sourceId());
                 }
                 ObjectName name = context.objects().uploadObject(output, destination.term, ObjectName.Kind.INDEX);
                 return IndexRun.openObject(context.objects(), new RangeObject(name, firstRowId, endRowId, timestamp));

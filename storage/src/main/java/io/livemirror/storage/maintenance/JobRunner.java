@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
@@ -74,7 +75,7 @@ public final class JobRunner {
     private void prepareJob(Job job) {
         try {
             if (!isClosed) {
-                job.task.prepare();
+                IoClass.MAINTENANCE.runAction(job.task::prepare);
             }
         } catch (Throwable e) {
             job.failure = e;

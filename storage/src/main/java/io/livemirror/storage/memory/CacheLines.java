@@ -1,5 +1,7 @@
 package io.livemirror.storage.memory;
 
+import io.livemirror.core.memory.NativeMemory;
+
 /**
  * Loads in loops that are short enough for their cache misses to overlap. A miss costs about 180 ns if the next load
  * depends on it, and 10 ns in such a loop. Java has no prefetch instruction, so a method named {@code touch} returns a

@@ -1,5 +1,6 @@
 package io.livemirror.storage.memory;
 
+import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.livemirror.storage.memory;
 
+import io.livemirror.core.memory.NativeMemory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Allocates and counts the memory of one kind of structure. Thread-safe. */

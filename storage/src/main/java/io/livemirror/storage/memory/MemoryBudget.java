@@ -1,5 +1,6 @@
 package io.livemirror.storage.memory;
 
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.storage.MemoryUsage;
 import java.util.concurrent.Executor;
@@ -10,8 +11,10 @@ public final class MemoryBudget implements AutoCloseable {
     /** The incomplete blocks of write buffers are on the heap, and with large values they are nearly all of a buffer. */
     private static final int BUFFER_HEAP_LIMIT_DIVISOR = 5;
 
-    /** The rest of the limit is for reserve pages, output buffers, and the batches that are applied before a pause. */
+    /** Write buffers and hash tables may use this share of the limit. */
     private static final double ACCOUNTED_SHARE = 0.8;
+    /** They and the buffer pool may use this share. The rest is for output buffers, and the batches before a pause. */
+    private static final double POOLED_SHARE = 0.9;
 
     private static final long MAX_RESERVE_BYTES = 64 << 20;
 
@@ -19,6 +22,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final long bufferHeapLimitBytes;
     private final long historyLimitBytes;
     private final PagePool pages;
+    private final BufferPool bufferPool;
     private final MemoryAccount bufferAccount;
     private final MemoryAccount bufferHeapAccount;
     private final MemoryAccount indexAccount;
@@ -49,6 +53,7 @@ public final class MemoryBudget implements AutoCloseable {
         bufferHeapAccount = new MemoryAccount(pages);
         indexAccount = new MemoryAccount(pages);
         historyAccount = new MemoryAccount(pages);
+        bufferPool = new BufferPool(limitBytes, this::computeBufferPoolBytes);
     }
 
     public MemoryAccount getBufferAccount() {
@@ -97,9 +102,22 @@ public final class MemoryBudget implements AutoCloseable {
         bufferAccount.addHeapBytes(-byteCount);
     }
 
-    /** Takes one short step of returning unused memory, which a bulk load leaves behind, to the page cache. */
-    public void releaseFreePages() {
-        pages.releaseFreePages();
+    public BufferPool getBufferPool() {
+        return bufferPool;
+    }
+
+    /** The buffer pool has the memory that write buffers and hash tables do not use. */
+    private long computeBufferPoolBytes() {
+        long takenBytes = bufferAccount.getUsedBytes() + indexAccount.getUsedBytes() + pages.getFreeBytes();
+        return (long) Math.max(POOLED_SHARE * limitBytes - takenBytes, (POOLED_SHARE - ACCOUNTED_SHARE) * limitBytes);
+    }
+
+    /** Takes one short step of moving memory to whichever of the write buffers and the buffer pool lacks it. */
+    public void balancePools() {
+        bufferPool.releaseExcess();
+        if (bufferPool.isEvicting(BufferPool.Region.COLUMNS) || bufferPool.isEvicting(BufferPool.Region.INDEX)) {
+            pages.releaseEmptySlab();
+        }
     }
 
     public boolean isHistoryOverLimit() {
@@ -117,5 +135,6 @@ public final class MemoryBudget implements AutoCloseable {
     @Override
     public void close() {
         pages.close();
+        bufferPool.evictAllBuffers();
     }
 }

@@ -1,80 +1,29 @@
 package io.livemirror.storage.memory;
 
-import java.lang.foreign.MemorySegment;
+import io.livemirror.core.file.PagedRange;
+import java.util.ArrayList;
+import java.util.List;
 
-/**
- * Reads ranges of mapped files from disk in parallel, for one thread. It waits in a system call, because a page fault in
- * Java code delays every safepoint.
- *
- * <p>Reclaim ignores the accessed bits of a mapping that is marked for random access, but it counts {@code
- * MADV_POPULATE_READ} as an access, and two accesses move a page to the kernel's active list. So a page is loaded for
- * its first two requests, and after that about twice a second. Pages that are read once are then reclaimed first.
- */
+/** Reads pages from disk in parallel, for one thread: it requests all pages of a round, and then waits for each. */
 public final class PageLoader {
-    private static final int PAGE_SHIFT = 12;
+    private final List<Page> requestedPages = new ArrayList<>();
 
-    private final RecentPages recentPages;
-    private final long nowNanos;
-    private final PairArray requestedRanges = new PairArray(256);
-    private final PairArray sharedRanges = new PairArray(256);
+    private record Page(PagedRange range, long offset) {}
 
-    public PageLoader(RecentPages recentPages, long nowNanos) {
-        this.recentPages = recentPages;
-        this.nowNanos = nowNanos;
-    }
-
-    /** Starts reading a range unless it is very likely in memory, and returns whether the caller must wait for it. */
-    public boolean requestRange(long address, long byteCount) {
-        return requestRange(address, byteCount, requestedRanges);
-    }
-
-    /** Like {@link #requestRange}, for a page that the lookups of thousands of keys need. It is activated at once. */
-    public boolean requestSharedRange(long address, long byteCount) {
-        return requestRange(address, byteCount, sharedRanges);
-    }
-
-    private boolean requestRange(long address, long byteCount, PairArray ranges) {
-        if (isActive(address, byteCount)) {
-            return false;
-        }
-        NativeMemory.adviseRange(address, byteCount, NativeMemory.Advice.WILL_NEED);
-        ranges.addPair(address, byteCount);
-        return true;
-    }
-
-    private boolean isActive(long address, long byteCount) {
-        for (long page = address >>> PAGE_SHIFT; page <= (address + byteCount - 1) >>> PAGE_SHIFT; page++) {
-            if (!recentPages.isActive(page, nowNanos)) {
-                return false;
+    /** Starts reading the pages of a part of {@code range} that are not in the pool, and returns whether there are any. */
+    public boolean requestRange(PagedRange range, long offset, long byteCount) {
+        int previousCount = requestedPages.size();
+        for (long start = offset & -PagedRange.PAGE_BYTES; start < offset + byteCount; start += PagedRange.PAGE_BYTES) {
+            if (range.requestPage(start)) {
+                requestedPages.add(new Page(range, start));
             }
         }
-        return true;
+        return requestedPages.size() > previousCount;
     }
 
-    public void requestSegment(MemorySegment segment) {
-        if (segment.byteSize() > 0) {
-            requestRange(segment.address(), segment.byteSize());
-        }
-    }
-
-    /** Waits until all requested ranges are in memory and mapped. */
+    /** Waits until all requested pages are in the pool. */
     public void waitForRanges() {
-        loadRanges(sharedRanges, 2);
-        loadRanges(requestedRanges, 1);
-    }
-
-    private void loadRanges(PairArray ranges, int maxLoadCount) {
-        for (int index = 0; index < ranges.getSize(); index++) {
-            long address = ranges.getKey(index);
-            long byteCount = ranges.getValue(index);
-            // Many lookups of one round can have requested the same page.
-            for (int loadCount = 0; loadCount < maxLoadCount && !isActive(address, byteCount); loadCount++) {
-                NativeMemory.adviseRange(address, byteCount, NativeMemory.Advice.POPULATE_READ);
-                for (long page = address >>> PAGE_SHIFT; page <= (address + byteCount - 1) >>> PAGE_SHIFT; page++) {
-                    recentPages.recordLoad(page, nowNanos);
-                }
-            }
-        }
-        ranges.clear();
+        requestedPages.forEach(page -> page.range.readLong(page.offset));
+        requestedPages.clear();
     }
 }

@@ -1,31 +1,43 @@
 package io.livemirror.storage.memory;
 
+import io.livemirror.core.memory.NativeMemory;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongArrayList;
 
 /**
  * Fixed-size pages in slabs that use huge pages where the system has them. The first touch of a slab takes milliseconds,
- * so once the pool is in real use, a background task prepares each slab before it is needed. Thread-safe.
+ * so once the pool is in real use, a background task prepares each slab before it is needed. Pages come from the first
+ * slabs, so that the last ones become empty after a bulk load, and can be released. Thread-safe.
  */
 final class PagePool implements AutoCloseable {
     static final int PAGE_BYTES = 1 << 16;
+    static final int SLAB_BYTES = 8 << 20;
 
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
-    private static final int SLAB_BYTES = 8 << 20;
+    private static final int SLAB_PAGE_COUNT = SLAB_BYTES / PAGE_BYTES;
     private static final int KEPT_RESERVE_FACTOR = 4;
-    private static final int RELEASE_STEP_PAGE_COUNT = 2;
 
     private final Executor background;
-    private final long reservePageCount;
-    private final LongArrayList freePages = new LongArrayList();
+    private final long reserveBytes;
+    /** The allocation of each slab, or 0 if it has been released. */
     private final LongArrayList allocations = new LongArrayList();
-    private int releaseIndex;
+
+    private final NavigableMap<Long, Integer> slabIndexesByAddress = new TreeMap<>();
+    private final BitSet freePages = new BitSet();
+    private final AtomicLong freeBytes = new AtomicLong();
+    private volatile boolean mayHaveEmptySlab;
+    private int lastFreedIndex;
     private boolean isPreparingSlab;
     private boolean isClosed;
 
     PagePool(Executor background, long reserveBytes) {
-        reservePageCount = reserveBytes / PAGE_BYTES;
         this.background = background;
+        this.reserveBytes = reserveBytes;
     }
 
     long allocatePage() {
@@ -35,8 +47,12 @@ final class PagePool implements AutoCloseable {
             if (freePages.isEmpty()) {
                 addSlab(allocateSlab());
             }
-            page = freePages.removeAt(freePages.size() - 1);
-            shouldPrepareSlab = !isPreparingSlab && allocations.size() > 1 && freePages.size() < reservePageCount;
+            int pageIndex = choosePageIndex();
+            freePages.clear(pageIndex);
+            page = alignSlab(allocations.getLong(pageIndex / SLAB_PAGE_COUNT))
+                    + (long) (pageIndex % SLAB_PAGE_COUNT) * PAGE_BYTES;
+            boolean isLow = freeBytes.addAndGet(-PAGE_BYTES) < reserveBytes;
+            shouldPrepareSlab = isLow && !isPreparingSlab && slabIndexesByAddress.size() > 1;
             isPreparingSlab |= shouldPrepareSlab;
         }
         if (shouldPrepareSlab) {
@@ -45,28 +61,63 @@ final class PagePool implements AutoCloseable {
         return page;
     }
 
-    synchronized void freePage(long page) {
-        freePages.addLong(page);
+    /** A hash table rebuilds a page by freeing and allocating it, and the same page is still in the processor's cache. */
+    private int choosePageIndex() {
+        long usedPageCount = (long) slabIndexesByAddress.size() * SLAB_PAGE_COUNT - getFreeBytes() / PAGE_BYTES;
+        return freePages.get(lastFreedIndex) && lastFreedIndex <= usedPageCount + usedPageCount / 4
+                ? lastFreedIndex
+                : freePages.nextSetBit(0);
     }
 
-    /**
-     * Gives the memory of a few free pages back to the system. Successive calls cycle through those that have been free the
-     * longest, and leave enough of the others for the buffers between two flushes.
-     */
-    synchronized void releaseFreePages() {
-        long surplusCount = freePages.size() - KEPT_RESERVE_FACTOR * reservePageCount;
-        for (int count = 0; count < Math.min(surplusCount, RELEASE_STEP_PAGE_COUNT); count++) {
-            releaseIndex = (int) ((releaseIndex + 1) % surplusCount);
-            NativeMemory.adviseRange(freePages.getLong(releaseIndex), PAGE_BYTES, NativeMemory.Advice.DONT_NEED);
+    synchronized void freePage(long page) {
+        Map.Entry<Long, Integer> slab = Objects.requireNonNull(slabIndexesByAddress.floorEntry(page));
+        lastFreedIndex = slab.getValue() * SLAB_PAGE_COUNT + (int) ((page - slab.getKey()) / PAGE_BYTES);
+        freePages.set(lastFreedIndex);
+        freeBytes.addAndGet(PAGE_BYTES);
+        if (isSlabEmpty(slab.getValue())) {
+            mayHaveEmptySlab = true;
         }
+    }
+
+    long getFreeBytes() {
+        return freeBytes.get();
+    }
+
+    /** Gives one empty slab back to the system, if that leaves enough free pages for the buffers between two flushes. */
+    void releaseEmptySlab() {
+        long allocation = mayHaveEmptySlab && getFreeBytes() >= KEPT_RESERVE_FACTOR * reserveBytes + SLAB_BYTES
+                ? removeEmptySlab()
+                : 0;
+        if (allocation != 0) {
+            NativeMemory.adviseRange(alignSlab(allocation), SLAB_BYTES, NativeMemory.Advice.DONT_NEED);
+            NativeMemory.freeBytes(allocation);
+        }
+    }
+
+    /** Returns the allocation of the last empty slab, or 0. */
+    private synchronized long removeEmptySlab() {
+        for (int slabIndex = allocations.size() - 1; slabIndex >= 0; slabIndex--) {
+            if (isSlabEmpty(slabIndex)) {
+                freePages.clear(slabIndex * SLAB_PAGE_COUNT, (slabIndex + 1) * SLAB_PAGE_COUNT);
+                freeBytes.addAndGet(-SLAB_BYTES);
+                slabIndexesByAddress.remove(alignSlab(allocations.getLong(slabIndex)));
+                return allocations.setLong(slabIndex, 0);
+            }
+        }
+        mayHaveEmptySlab = false;
+        return 0;
+    }
+
+    private boolean isSlabEmpty(int slabIndex) {
+        return freePages.nextClearBit(slabIndex * SLAB_PAGE_COUNT) >= (slabIndex + 1) * SLAB_PAGE_COUNT;
     }
 
     private void prepareSlab() {
         long allocation = allocateSlab();
         // The call blocks changes to the address space, so it covers one huge page at a time.
-        for (long offset = 0; offset < SLAB_BYTES; offset += HUGE_PAGE_BYTES) {
+        for (long offset = 0; offset < SLAB_BYTES; offset += NativeMemory.HUGE_PAGE_BYTES) {
             NativeMemory.adviseRange(
-                    alignSlab(allocation) + offset, HUGE_PAGE_BYTES, NativeMemory.Advice.POPULATE_WRITE);
+                    alignSlab(allocation) + offset, NativeMemory.HUGE_PAGE_BYTES, NativeMemory.Advice.POPULATE_WRITE);
         }
         synchronized (this) {
             isPreparingSlab = false;
@@ -79,30 +130,32 @@ final class PagePool implements AutoCloseable {
     }
 
     private static long allocateSlab() {
-        long allocation = NativeMemory.allocateBytes(SLAB_BYTES + HUGE_PAGE_BYTES);
+        long allocation = NativeMemory.allocateBytes(SLAB_BYTES + NativeMemory.HUGE_PAGE_BYTES);
         NativeMemory.adviseRange(alignSlab(allocation), SLAB_BYTES, NativeMemory.Advice.HUGE_PAGES);
         return allocation;
     }
 
     private static long alignSlab(long allocation) {
-        return (allocation + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+        return (allocation + NativeMemory.HUGE_PAGE_BYTES - 1) & -NativeMemory.HUGE_PAGE_BYTES;
     }
 
     private void addSlab(long allocation) {
-        allocations.addLong(allocation);
-        for (long offset = SLAB_BYTES - PAGE_BYTES; offset >= 0; offset -= PAGE_BYTES) {
-            freePages.addLong(alignSlab(allocation) + offset);
+        if (!allocations.containsLong(0)) {
+            allocations.addLong(0);
         }
+        int slabIndex = allocations.indexOf(0L);
+        allocations.setLong(slabIndex, allocation);
+        slabIndexesByAddress.put(alignSlab(allocation), slabIndex);
+        freePages.set(slabIndex * SLAB_PAGE_COUNT, (slabIndex + 1) * SLAB_PAGE_COUNT);
+        freeBytes.addAndGet(SLAB_BYTES);
     }
 
-    /** Frees the slabs, unless a page is still in use: a leak is better than a crash in a query that is being cancelled. */
+    /** Frees the slabs that have no page in use: a leak is better than a crash in a query that is being cancelled. */
     @Override
     public synchronized void close() {
         isClosed = true;
-        if (freePages.size() == allocations.size() * (SLAB_BYTES / PAGE_BYTES)) {
-            allocations.forEachOrderedLong(NativeMemory::freeBytes);
-            allocations.clear();
-            freePages.clear();
+        for (long allocation = removeEmptySlab(); allocation != 0; allocation = removeEmptySlab()) {
+            NativeMemory.freeBytes(allocation);
         }
     }
 }

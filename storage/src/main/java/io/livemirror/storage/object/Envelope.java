@@ -4,15 +4,18 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.PagedRange;
+import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** The trailer of index runs, deletion objects, manifests and announcements: CRC-32C of the payload, version, magic. */
@@ -39,47 +42,37 @@ public final class Envelope {
     }
 
     static void updateChecksum(CRC32C checksum, MemorySegment content) {
-        updateChecksum(checksum, content, _ -> {});
-    }
-
-    private static void updateChecksum(CRC32C checksum, MemorySegment content, Consumer<MemorySegment> chunkLoader) {
         for (long offset = 0; offset < content.byteSize(); offset += CHECKSUM_CHUNK_BYTES) {
             MemorySegment chunk = content.asSlice(offset, Math.min(CHECKSUM_CHUNK_BYTES, content.byteSize() - offset));
-            chunkLoader.accept(chunk);
+
             checksum.update(chunk.asByteBuffer());
         }
     }
 
     /** Verifies {@code content} and returns its payload. {@code description} names it in errors. */
-    public static MemorySegment readPayload(MemorySegment content, String description) {
-        long payloadSize = content.byteSize() - TRAILER_BYTES;
-        if (payloadSize < 0 || content.get(Layouts.INT, payloadSize + 2 * Integer.BYTES) != MAGIC) {
-            throw new UnreadableFileException(
-                    SqlState.DATA_CORRUPTED,
-                    description,
-                    "%s is corrupt: its %d bytes do not end with a trailer".formatted(description, content.byteSize()));
-        }
-        int version = content.get(Layouts.INT, payloadSize + Integer.BYTES);
+    public static byte[] readPayload(byte[] content, String description) {
+        verifyPayload(new CheckedFile(ReadableFile.wrapSegment(MemorySegment.ofArray(content)), description));
+        return Arrays.copyOf(content, content.length - TRAILER_BYTES);
+    }
+
+    public static void verifyPayload(CheckedFile file) {
+        file.verifyRange(0, file.file().getByteSize() - TRAILER_BYTES, readChecksum(file), "its content");
+    }
+
+    /** Verifies the payload, and opens it for reads through {@code pool}. */
+    public static PagedRange openPayload(CheckedFile file, BufferPool pool) {
+        return new PagedRange(
+                file, pool, 0, file.file().getByteSize() - TRAILER_BYTES, readChecksum(file), "its content");
+    }
+
+    private static int readChecksum(CheckedFile file) {
+        ByteBuffer trailer = file.readTrailer(TRAILER_BYTES, MAGIC);
+        int checksum = trailer.getInt();
+        int version = trailer.getInt();
         if (version != VERSION) {
-            throw new UnreadableFileException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    description,
-                    "%s has format version %d, but this release reads version %d"
-                            .formatted(description, version, VERSION));
+            throw file.createVersionError(version, VERSION);
         }
-        MemorySegment payload = content.asSlice(0, payloadSize);
-        CRC32C checksum = new CRC32C();
-        // A file can be larger than the page cache, so each chunk is loaded just before it is read.
-        updateChecksum(checksum, payload, payload.isNative() ? NativeMemory::loadSegment : _ -> {});
-        int expected = content.get(Layouts.INT, payloadSize);
-        if ((int) checksum.getValue() != expected) {
-            throw new UnreadableFileException(
-                    SqlState.DATA_CORRUPTED,
-                    description,
-                    "%s is corrupt: checksum=%08x, expected %08x"
-                            .formatted(description, checksum.getValue(), expected));
-        }
-        return payload;
+        return checksum;
     }
 
     /** Returns a record as JSON in an envelope. */
@@ -98,10 +91,9 @@ public final class Envelope {
     }
 
     public static <T extends Record> T decodeJson(byte[] content, Class<T> type, String description) {
-        int payloadSize =
-                (int) readPayload(MemorySegment.ofArray(content), description).byteSize();
+        byte[] payload = readPayload(content, description);
         try {
-            return MAPPER.readValue(content, 0, payloadSize, type);
+            return MAPPER.readValue(payload, type);
         } catch (IOException e) {
             throw new UnreadableFileException(
                     SqlState.DATA_CORRUPTED, description, description + " is not valid: " + e.getMessage());

@@ -3,8 +3,8 @@ package io.livemirror.storage.object;
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
-import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.storage.memory.Mapping;
+import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -21,10 +21,12 @@ public final class ObjectOutput extends OutputStream {
     private final Disk disk;
     private final Path path;
     private final MemorySegment buffer;
-    private final CRC32C flushedChecksum = new CRC32C();
+    private final CRC32C contentChecksum = new CRC32C();
     private @Nullable DiskFile file;
     private long flushedBytes;
     private long bufferedBytes;
+    private long checksummedBytes;
+    private boolean isFileRetained;
 
     ObjectOutput(SpillDirectory directory, Disk disk, Path path) {
         this.directory = directory;
@@ -79,29 +81,45 @@ public final class ObjectOutput extends OutputStream {
 
     /** Ends the content with the trailer of an {@link Envelope}. */
     public void writeTrailer() throws IOException {
-        Envelope.updateChecksum(flushedChecksum, buffer.asSlice(0, bufferedBytes));
-        write(Envelope.createTrailer(flushedChecksum));
+        updateChecksum();
+        write(Envelope.createTrailer(contentChecksum));
     }
 
-    /** Maps the content as a local file, whose disk space is freed when the mapping closes. */
-    public Mapping mapLocally() throws IOException {
-        return Mapping.create(this::mapLocally);
-    }
-
-    public MemorySegment mapLocally(Arena arena) throws IOException {
+    /** Keeps the content in a local file, which is deleted when the result is closed. */
+    public ReadableFile openLocalFile() throws IOException {
         flushBuffer(true);
-        return disk.mapFile(path, arena);
+        ReadableFile opened = disk.openTemporaryFile(path);
+        isFileRetained = true;
+        return opened;
     }
 
-    void uploadTo(ObjectStore objectStore, String key) throws IOException {
+    interface ContentConsumer {
+        void acceptContent(MemorySegment content) throws IOException;
+    }
+
+    /** Passes the content, which is valid only during the call, to {@code consumer}. */
+    void readContent(ContentConsumer consumer) throws IOException {
         if (file == null) {
-            objectStore.put(key, buffer.asSlice(0, bufferedBytes));
+            consumer.acceptContent(buffer.asSlice(0, bufferedBytes));
             return;
         }
         flushBuffer(false);
-        try (Mapping content = Mapping.create(arena -> disk.mapFile(path, arena))) {
-            objectStore.put(key, content.getSegment());
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mapped = disk.mapFile(path, arena);
+            MemorySegment content = NativeMemory.getSegment(mapped.address(), mapped.byteSize());
+            CRC32C checksum = new CRC32C();
+            Envelope.updateChecksum(checksum, content);
+            if (checksum.getValue() != contentChecksum.getValue()) {
+                throw new IOException("file=%s has changed since it was written".formatted(path));
+            }
+            consumer.acceptContent(content);
         }
+    }
+
+    private void updateChecksum() {
+        Envelope.updateChecksum(
+                contentChecksum, buffer.asSlice(checksummedBytes - flushedBytes, getPosition() - checksummedBytes));
+        checksummedBytes = getPosition();
     }
 
     private void reserveBytes(int byteCount) throws IOException {
@@ -116,7 +134,8 @@ public final class ObjectOutput extends OutputStream {
             file = disk.openFile(path);
         }
         MemorySegment content = buffer.asSlice(0, bufferedBytes);
-        Envelope.updateChecksum(flushedChecksum, content);
+        updateChecksum();
+        directory.checkRoomForFile(bufferedBytes);
         if (isRetained) {
             file.writePaced(flushedBytes, content);
         } else {
@@ -131,7 +150,9 @@ public final class ObjectOutput extends OutputStream {
         directory.releaseBuffer(buffer);
         if (file != null) {
             file.close();
-            disk.deleteRecursively(path);
+            if (!isFileRetained) {
+                disk.deleteRecursively(path);
+            }
         }
     }
 }

@@ -24,14 +24,14 @@ public final class ObjectReferences {
     }
 
     private static final class SourceReferences {
-        final Map<ObjectName, Integer> referenceCounts = new HashMap<>();
+        final Map<ObjectName, List<OpenObject>> openObjects = new HashMap<>();
         /** A node asks again only after its previous deletions have ended, so only its last request matters. */
         final Map<Integer, Set<ObjectName>> releasedNamesByNodeId = new HashMap<>();
 
         int restoreCount;
 
         boolean hasReferences() {
-            return restoreCount > 0 || !referenceCounts.isEmpty();
+            return restoreCount > 0 || !openObjects.isEmpty();
         }
     }
 
@@ -44,17 +44,23 @@ public final class ObjectReferences {
     }
 
     /** Returns a new reference, or null if the object has been released. */
-    synchronized @Nullable Reference tryReferenceObject(int sourceId, ObjectName name) {
+    synchronized @Nullable OpenObject tryReferenceObject(int sourceId, ObjectName name) {
         if (isReleased(sourceId, name)) {
             return null;
         }
         SourceReferences source = getSource(sourceId);
-        source.referenceCounts.merge(name, 1, Integer::sum);
-        return () -> {
-            synchronized (this) {
-                source.referenceCounts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
-            }
-        };
+        OpenObject object = new OpenObject(name, closed -> removeReference(source, closed));
+        source.openObjects.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(object);
+        return object;
+    }
+
+    private synchronized void removeReference(SourceReferences source, OpenObject object) {
+        source.openObjects.computeIfPresent(
+                object.name, (_, objects) -> objects.remove(object) && objects.isEmpty() ? null : objects);
+    }
+
+    synchronized List<OpenObject> listOpenObjects(int sourceId, ObjectName name) {
+        return List.copyOf(getSource(sourceId).openObjects.getOrDefault(name, List.of()));
     }
 
     /** References every object that has not been released, for a restore, which opens its objects one after another. */
@@ -74,8 +80,8 @@ public final class ObjectReferences {
         List<ObjectName> referencedNames = new ArrayList<>();
         Set<ObjectName> releasedNames = new HashSet<>();
         for (ObjectName name : names) {
-            boolean isReferenced = source.referenceCounts.containsKey(name)
-                    || (source.restoreCount > 0 && !isReleased(sourceId, name));
+            boolean isReferenced =
+                    source.openObjects.containsKey(name) || (source.restoreCount > 0 && !isReleased(sourceId, name));
             (isReferenced ? referencedNames : releasedNames).add(name);
         }
         source.releasedNamesByNodeId.put(nodeId, releasedNames);
@@ -83,7 +89,7 @@ public final class ObjectReferences {
     }
 
     public synchronized List<ObjectName> listReferencedObjects(int sourceId) {
-        return List.copyOf(getSource(sourceId).referenceCounts.keySet());
+        return List.copyOf(getSource(sourceId).openObjects.keySet());
     }
 
     /** Returns the ascending ids of the sources that have a referenced object. */

@@ -1,13 +1,14 @@
 package io.livemirror.storage.object;
 
-import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.io.IoClass;
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.objectstore.PartialMapping;
-import io.livemirror.objectstore.PartialMapping.Download;
-import io.livemirror.storage.memory.Mapping;
-import io.livemirror.storage.memory.Mapping.PartialMapper;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 /** The objects of one source, under {@code sources/ID/}. All methods block and are thread-safe. */
 public final class SourceObjects {
     private static final int MAX_PARALLEL_OPEN_COUNT = 8;
+    private static final int COPY_BUFFER_BYTES = 1 << 20;
 
     private final ObjectStore objectStore;
     private final SpillDirectory spillDirectory;
     private final String prefix;
     private final ObjectReferences references;
+    private final BufferPool pool;
     private final int sourceId;
     private final NavigableMap<ObjectName, String> damageByName = new ConcurrentSkipListMap<>();
 
@@ -41,7 +43,12 @@ public final class SourceObjects {
     }
 
     public SourceObjects(
-            ObjectStore objectStore, SpillDirectory spillDirectory, ObjectReferences references, int sourceId) {
+            ObjectStore objectStore,
+            SpillDirectory spillDirectory,
+            ObjectReferences references,
+            BufferPool pool,
+            int sourceId) {
+        this.pool = pool;
         this.references = references;
         this.sourceId = sourceId;
         this.objectStore = objectStore;
@@ -81,18 +88,33 @@ public final class SourceObjects {
 
     public ObjectName uploadObject(ObjectOutput output, UploadTerm term, ObjectName.Kind kind) throws IOException {
         ObjectName name = term.allocateName(kind);
-        output.uploadTo(objectStore, formatKey(name));
+        output.readContent(content -> objectStore.put(formatKey(name), content));
         return name;
     }
 
-    /** Maps an object and passes the mapping to {@code parser}, whose result owns it. */
-    public <T> T openObject(ObjectName name, Function<Mapping, T> parser) throws IOException {
-        return parseObject(name, arena -> PartialMapping.wrapComplete(objectStore.map(formatKey(name), arena)), parser);
+    /** Reads an open file. Its result owns the file, unless it throws. */
+    public interface Parser<T> {
+        T parseFile(CheckedFile file, BufferPool pool);
     }
 
-    /** Like {@link #openObject}, for a parser that loads each range before it reads it. */
-    public <T> T openOnDemand(ObjectName name, Download download, Function<Mapping, T> parser) throws IOException {
-        return parseObject(name, arena -> objectStore.mapOnDemand(formatKey(name), arena, download), parser);
+    /** A corruption error means that the object itself is corrupt, and not only a local copy of it. */
+    public <T> T openObject(ObjectName name, Caching caching, Parser<T> parser) throws IOException {
+        try {
+            return parseObject(name, caching, parser);
+        } catch (UnreadableFileException e) {
+            if (!isRemote()) {
+                throw e;
+            }
+            // Even the size of the cached copy can be wrong.
+            discardCachedCopy(name);
+            damageByName.remove(name);
+            return parseObject(name, caching, parser);
+        }
+    }
+
+    /** Keeps what has been written to {@code output} on the local disk. {@code name} identifies it in errors. */
+    public <T> T openLocally(ObjectOutput output, String name, Parser<T> parser) throws IOException {
+        return parseFile(new CheckedFile(output.openLocalFile(), name), parser);
     }
 
     /**
@@ -120,56 +142,95 @@ public final class SourceObjects {
     private static <T> Optional<T> tryOpen(
             RangeObject object, Opener<T> opener, AtomicReference<@Nullable Exception> failure) {
         try {
-            return failure.get() == null ? Optional.of(opener.openObject(object)) : Optional.empty();
+            return failure.get() == null
+                    ? Optional.of(IoClass.MAINTENANCE.callAction(() -> opener.openObject(object)))
+                    : Optional.empty();
         } catch (IOException | RuntimeException e) {
             failure.compareAndSet(null, e);
             return Optional.empty();
         }
     }
 
-    /** Returns whether a mapped data file can still need its object. */
-    public boolean isRemote() {
+    private boolean isRemote() {
         return objectStore.isRemote();
-    }
-
-    /** A corruption error means that the object itself is corrupt, and not only a local copy of it. */
-    private <T> T parseObject(ObjectName name, PartialMapper mapper, Function<Mapping, T> parser) throws IOException {
-        try {
-            return parseMapping(name, mapObject(name, mapper), parser);
-        } catch (LivemirrorException e) {
-            if (!isRemote()) {
-                throw e;
-            }
-            return parseMapping(name, mapObject(name, mapper), parser);
-        }
-    }
-
-    private Mapping mapObject(ObjectName name, PartialMapper mapper) throws IOException {
-        ObjectReferences.Reference reference = references.tryReferenceObject(sourceId, name);
-        if (reference == null) {
-            throw createReleasedError(name);
-        }
-        try {
-            Mapping mapping = Mapping.createPartial(mapper);
-            mapping.setCloseAction(reference::close);
-            return mapping;
-        } catch (IOException | RuntimeException e) {
-            reference.close();
-            throw e;
-        }
     }
 
     private NoSuchFileException createReleasedError(ObjectName name) {
         return new NoSuchFileException(formatKey(name), null, "a later checkpoint has replaced it");
     }
 
-    private <T> T parseMapping(ObjectName name, Mapping mapping, Function<Mapping, T> parser) throws IOException {
+    private <T> T parseObject(ObjectName name, Caching caching, Parser<T> parser) throws IOException {
+        OpenObject object = referenceObject(name, caching);
+        T result = parseFile(new CheckedFile(object, formatKey(name), this::recordDamage), parser);
+        object.verifiedCopy = result instanceof VerifiedCopy copy ? copy : null;
+        return result;
+    }
+
+    private <T> T parseFile(CheckedFile file, Parser<T> parser) {
         try {
-            return parser.apply(mapping);
-        } catch (LivemirrorException e) {
-            mapping.close();
-            objectStore.invalidate(formatKey(name));
+            return parser.parseFile(file, pool);
+        } catch (RuntimeException e) {
+            file.close();
             throw e;
+        }
+    }
+
+    private OpenObject referenceObject(ObjectName name, Caching caching) throws IOException {
+        OpenObject object = references.tryReferenceObject(sourceId, name);
+        if (object == null) {
+            throw createReleasedError(name);
+        }
+        try {
+            object.file = objectStore.open(formatKey(name), caching);
+            return object;
+        } catch (IOException | RuntimeException e) {
+            object.close();
+            throw e;
+        }
+    }
+
+    /** Verifies the stored object, not a cached copy, and returns its size. */
+    public long verifyStoredObject(ObjectName name) throws IOException {
+        try (ReadableFile file = objectStore.open(formatKey(name), Caching.NONE)) {
+            ObjectVerifier.verifyObject(formatKey(name), file);
+            return file.getByteSize();
+        } catch (NoSuchFileException _) {
+            throw UnreadableFileException.createMissing(formatKey(name));
+        }
+    }
+
+    /** Overwrites an object with what this node has of it on its disk and in memory, or throws if that is not valid. */
+    public void uploadLocalCopy(ObjectName name) throws IOException {
+        OpenObject inUse = references.listOpenObjects(sourceId, name).stream()
+                .filter(object -> object.verifiedCopy != null)
+                .findFirst()
+                .orElse(null);
+        if (inUse != null) {
+            uploadCopy(inUse);
+            return;
+        }
+        try (OpenObject object = referenceObject(name, Caching.IMMEDIATE)) {
+            uploadCopy(object);
+        }
+    }
+
+    private void uploadCopy(OpenObject object) throws IOException {
+        VerifiedCopy verified = object.verifiedCopy;
+        try (ObjectOutput output = createOutput();
+                Arena arena = Arena.ofConfined()) {
+            MemorySegment buffer = arena.allocate(COPY_BUFFER_BYTES);
+            for (long position = 0; position < object.getByteSize(); position += COPY_BUFFER_BYTES) {
+                MemorySegment chunk = buffer.asSlice(0, Math.min(COPY_BUFFER_BYTES, object.getByteSize() - position));
+                object.readBytes(position, chunk);
+                if (verified != null) {
+                    verified.copyVerifiedBytes(position, chunk);
+                }
+                output.writeSegment(chunk);
+            }
+            output.readContent(content -> {
+                ObjectVerifier.verifyObject(formatKey(object.name), content);
+                objectStore.put(formatKey(object.name), content);
+            });
         }
     }
 
@@ -178,11 +239,6 @@ public final class SourceObjects {
             throw createReleasedError(name);
         }
         return objectStore.get(formatKey(name));
-    }
-
-    /** Overwrites an object with {@code content}, which must be what was first uploaded under its name. */
-    public void restoreObject(ObjectName name, MemorySegment content) throws IOException {
-        objectStore.put(formatKey(name), content);
     }
 
     /** Returns the names of the source's objects, oldest first. */

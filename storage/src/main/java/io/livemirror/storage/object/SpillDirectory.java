@@ -1,7 +1,8 @@
 package io.livemirror.storage.object;
 
 import io.livemirror.core.io.Disk;
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A node's local files, which are unlinked once mapped, and the reusable buffers of its outputs. Thread-safe. */
+/** A node's local files, and the reusable buffers of its outputs. Thread-safe. */
 public final class SpillDirectory implements AutoCloseable {
     /** More buffers exist only while more outputs are open, as during a bulk load. */
     private static final int MAX_FREE_BUFFER_COUNT = 3;
@@ -17,6 +18,7 @@ public final class SpillDirectory implements AutoCloseable {
     private final Disk disk;
     private final Path directory;
     private final long bufferBytes;
+    private final DiskSpace diskSpace;
     private final AtomicLong nextFileNumber = new AtomicLong();
     private final Deque<MemorySegment> freeBuffers = new ArrayDeque<>();
     private boolean isClosed;
@@ -28,10 +30,16 @@ public final class SpillDirectory implements AutoCloseable {
         this.bufferBytes = bufferBytes;
         disk.deleteRecursively(directory);
         disk.createDirectories(directory);
+        diskSpace = disk.measureSpace(directory);
     }
 
     public ObjectOutput createOutput() {
         return new ObjectOutput(this, disk, directory.resolve(nextFileNumber.getAndIncrement() + ".spill"));
+    }
+
+    void checkRoomForFile(long byteCount) throws IOException {
+        diskSpace.refreshFreeBytes();
+        diskSpace.checkRoomForFile(byteCount);
     }
 
     synchronized MemorySegment acquireBuffer() {

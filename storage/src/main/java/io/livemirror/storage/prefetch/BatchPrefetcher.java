@@ -5,7 +5,6 @@ import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.memory.PairArray;
-import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.snapshot.TableVersion;
@@ -26,17 +25,15 @@ import java.util.Map;
 public final class BatchPrefetcher {
     private final SourceContext context;
     private final SourceTables tables;
-    private final RecentPages recentPages;
 
-    public BatchPrefetcher(SourceContext context, SourceTables tables, RecentPages recentPages) {
+    public BatchPrefetcher(SourceContext context, SourceTables tables) {
         this.context = context;
         this.tables = tables;
-        this.recentPages = recentPages;
     }
 
     /** Returns one result per batch. */
     public List<Prefetch> prefetchBatches(List<ChangeBatch> batches) {
-        // The pin keeps the runs and the files mapped.
+        // The pin keeps the runs and the files open.
         try (Pin pin = context.snapshots().pinSnapshot(context.snapshots().getWatermark())) {
             if (pin == null) {
                 return Collections.nCopies(batches.size(), () -> {});
@@ -60,7 +57,7 @@ public final class BatchPrefetcher {
     }
 
     private void loadRows(List<TableLookups> tableLookups) {
-        PageLoader pages = new PageLoader(recentPages, context.clock().getMonotonicNanos());
+        PageLoader pages = new PageLoader();
         List<KeyLookup> pending = new ArrayList<>();
         tableLookups.forEach(table -> pending.addAll(table.lookups));
         while (!pending.isEmpty()) {
@@ -69,7 +66,7 @@ public final class BatchPrefetcher {
         }
         try (ValueLoader values = new ValueLoader()) {
             tableLookups.forEach(table -> table.collectValues(values));
-            values.loadValues(pages);
+            values.loadValues();
         }
     }
 

@@ -1,37 +1,43 @@
 package io.livemirror.storage.prefetch;
 
-import io.livemirror.core.file.FileColumn;
-import io.livemirror.storage.memory.PageLoader;
-import io.livemirror.storage.rowgroup.RowData;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.storage.rowgroup.RowGroup;
-import java.util.ArrayList;
+import io.livemirror.storage.rowgroup.RowReader;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Reads the blocks of single values of data files in two parallel rounds: the columns' directories, then the blocks. */
 final class ValueLoader implements AutoCloseable {
-    private final Map<RowGroup, RowData> openData = new HashMap<>();
-    private final List<Value> values = new ArrayList<>();
+    private final Map<RowGroup, RowReader> readers = new HashMap<>();
+    private final Set<Block> blocks = new LinkedHashSet<>();
 
-    private record Value(FileColumn column, int rowIndex) {}
+    private record Block(FileColumnReader column, int index) {}
 
     /** The caller must hold a pin on {@code group}. */
     void addValue(RowGroup group, int columnId, int rowIndex) {
-        if (openData.computeIfAbsent(group, RowGroup::openData).findColumn(columnId) instanceof FileColumn column) {
-            values.add(new Value(column, rowIndex));
+        if (readers.computeIfAbsent(group, RowGroup::openData).findColumn(columnId)
+                instanceof FileColumnReader column) {
+            blocks.add(new Block(column, rowIndex >>> EncodedColumn.BLOCK_SHIFT));
         }
     }
 
-    void loadValues(PageLoader pages) {
-        values.forEach(value -> pages.requestSegment(value.column.locateMetadata()));
-        pages.waitForRanges();
-        values.forEach(value -> pages.requestSegment(value.column.locateBlock(value.rowIndex)));
-        pages.waitForRanges();
+    void loadValues() {
+        blocks.forEach(block -> block.column.requestMetadata());
+        for (Block block : blocks) {
+            block.column.requestBlock(block.index);
+            block.column.releaseBlocks();
+        }
+        for (Block block : blocks) {
+            block.column.getBlock(block.index);
+            block.column.releaseBlocks();
+        }
     }
 
     @Override
     public void close() {
-        openData.values().forEach(RowData::close);
+        readers.values().forEach(RowReader::close);
     }
 }

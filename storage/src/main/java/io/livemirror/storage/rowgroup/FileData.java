@@ -1,64 +1,57 @@
 package io.livemirror.storage.rowgroup;
 
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.Layouts;
-import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
+import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.objectstore.PartialMapping.Download;
-import io.livemirror.storage.memory.Mapping;
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SourceObjects;
+import io.livemirror.storage.object.VerifiedCopy;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Rows in a mapped data file. Two sections of the file hold their row ids and their schema version. */
-public final class FileData extends RowData {
+/** Rows in a data file. Two sections of the file hold their row ids and their schema version. */
+public final class FileData extends RowData implements VerifiedCopy {
     private static final int ROW_IDS_SECTION = 1;
     private static final int SCHEMA_VERSION_SECTION = 2;
 
-    private final Mapping mapping;
+    private final CheckedFile content;
+    private final BufferPool pool;
     private final DataFile file;
     private final RowIdMap rowIds;
     private final int schemaVersion;
 
-    /** Opens the file in {@code mapping}, which it then owns. */
-    public FileData(Mapping mapping, String name) {
-        this(mapping, name, _ -> {});
+    /** Opens {@code content}, which it then owns. */
+    private FileData(CheckedFile content, BufferPool pool) {
+        this.content = content;
+        this.pool = pool;
+        file = DataFile.open(content);
+        content.file().retainFrom(file.getSectionOffset(ROW_IDS_SECTION));
+        rowIds = RowIdMap.openMap(file.openSection(ROW_IDS_SECTION, pool));
+        schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).getInt();
     }
 
-    private FileData(Mapping mapping, String name, Consumer<UnreadableFileException> damageListener) {
-        this.mapping = mapping;
-        // A page fault normally reads megabytes around it, which suits only the columns.
-        NativeMemory.adviseSegment(mapping.getSegment(), NativeMemory.Advice.RANDOM_ACCESS);
-        file = DataFile.open(mapping.getSegment(), mapping.getContent(), name, damageListener);
-        long columnBytes = file.getSectionOffset(ROW_IDS_SECTION);
-        // Without this, verifying the row ids would wait for the disk once per page.
-        NativeMemory.loadSegment(mapping.getSegment().asSlice(columnBytes));
-        rowIds = RowIdMap.openMap(file.readSection(ROW_IDS_SECTION));
-        schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).get(Layouts.INT, 0);
-        // The page that the columns share with the row ids stays marked for random access.
-        NativeMemory.adviseSegment(
-                mapping.getSegment().asSlice(0, columnBytes & -NativeMemory.OS_PAGE_BYTES),
-                NativeMemory.Advice.NORMAL_ACCESS);
+    public static FileData openObject(SourceObjects objects, ObjectName name, Caching caching) throws IOException {
+        return objects.openObject(name, caching, FileData::new);
     }
 
-    /** Opens an object. The cache of a remote store may evict its columns whenever they have no reader. */
-    public static FileData openObject(SourceObjects objects, ObjectName name, Download download) throws IOException {
-        return objects.openOnDemand(name, download, mapping -> {
-            FileData data = new FileData(mapping, objects.formatKey(name), objects::recordDamage);
-            mapping.getContent().allowEviction(data.file.getSectionOffset(ROW_IDS_SECTION), data::mayHaveReaders);
-            return data;
-        });
+    /** Keeps what has been written to {@code output} on the local disk. {@code name} identifies it in errors. */
+    public static FileData openLocally(SourceObjects objects, ObjectOutput output, String name) throws IOException {
+        return objects.openLocally(output, name, FileData::new);
     }
 
     /** Writes {@code selections}, which hold at least one row, as one data file with the columns of {@code schema}. */
@@ -119,13 +112,18 @@ public final class FileData extends RowData {
     }
 
     @Override
-    public @Nullable EncodedColumn findColumn(int columnId) {
-        return file.findColumn(columnId);
+    RowReader createReader() {
+        return new Reader();
+    }
+
+    @Override
+    public void copyVerifiedBytes(long position, MemorySegment target) {
+        file.copyVerifiedBytes(position, target, pool);
     }
 
     @Override
     public @Nullable EncodedColumn peekColumn(int columnId) {
-        return file.peekColumn(columnId);
+        return file.peekColumn(columnId, pool);
     }
 
     @Override
@@ -135,6 +133,40 @@ public final class FileData extends RowData {
 
     @Override
     protected void freeResources() {
-        mapping.close();
+        file.releaseBuffers();
+        rowIds.releasePages();
+        content.close();
+    }
+
+    private final class Reader implements RowReader {
+        private final Int2ObjectHashMap<FileColumnReader> columns = new Int2ObjectHashMap<>();
+
+        @Override
+        public @Nullable EncodedColumn findColumn(int columnId) {
+            FileColumnReader column = columns.get(columnId);
+            if (column == null) {
+                column = file.openColumn(columnId, pool);
+                if (column != null) {
+                    columns.put(columnId, column);
+                }
+            }
+            return column;
+        }
+
+        @Override
+        public int getRowCount() {
+            return file.getRowCount();
+        }
+
+        @Override
+        public int getSchemaVersion() {
+            return schemaVersion;
+        }
+
+        @Override
+        public void close() {
+            columns.forEachInt((_, column) -> column.releaseBlocks());
+            releaseReference();
+        }
     }
 }

@@ -8,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,19 +69,35 @@ public final class RowGroup {
     /** Creates the row group of a file, with all rows live. The caller applies the deletions since {@code timestamp}. */
     public static RowGroup createForFile(
             FileData file, long firstRowId, long endRowId, long timestamp, @Nullable RangeObject object) {
-        return new RowGroup(
-                firstRowId,
-                endRowId,
+        return takeOverFile(
                 file,
-                file.getRowIds(),
-                Bitmaps.createFull(file.getRowCount()),
-                timestamp,
-                object);
+                () -> new RowGroup(
+                        firstRowId,
+                        endRowId,
+                        file,
+                        file.getRowIds(),
+                        Bitmaps.createFull(file.getRowCount()),
+                        timestamp,
+                        object));
     }
 
     /** Creates the row group of a file, in which exactly the rows of {@code sources} not deleted at {@code timestamp} are live. */
     public static RowGroup createForAdoptedFile(
             FileData file, RangeObject object, long timestamp, List<RowGroup> sources) {
+        return takeOverFile(file, () -> matchLiveRows(file, object, timestamp, sources));
+    }
+
+    /** Releases {@code file} if its row ids cannot be read, because its reference would keep its object from being deleted. */
+    private static RowGroup takeOverFile(FileData file, Supplier<RowGroup> factory) {
+        try {
+            return factory.get();
+        } catch (RuntimeException e) {
+            file.releaseReference();
+            throw e;
+        }
+    }
+
+    private static RowGroup matchLiveRows(FileData file, RangeObject object, long timestamp, List<RowGroup> sources) {
         long[] liveBits = new long[Bitmaps.countWords(file.getRowCount())];
         for (RowGroup source : sources) {
             int[] rowIndexes = source.listUndeletedRows(timestamp, object.firstRowId(), object.endRowId());
@@ -100,7 +117,14 @@ public final class RowGroup {
     /** Returns a row group that shares this one's columns, for a part of its range and the snapshots from {@code timestamp}. */
     public RowGroup createPart(long partFirstRowId, long partEndRowId, long timestamp) {
         long[] partBits = copyUndeletedBits(timestamp, partFirstRowId, partEndRowId);
-        RowGroup part = new RowGroup(partFirstRowId, partEndRowId, openData(), rowIds, partBits, timestamp, null);
+        RowGroup part = new RowGroup(
+                partFirstRowId,
+                partEndRowId,
+                Objects.requireNonNull(tryReferenceData()),
+                rowIds,
+                partBits,
+                timestamp,
+                null);
         part.copyDeletions(List.of(this), timestamp, Long.MAX_VALUE);
         return part;
     }
@@ -143,7 +167,7 @@ public final class RowGroup {
 
     /** Like {@link #touchFields}, for the objects that a deletion reaches from this one. */
     public long touchParts() {
-        return chain.touchFields() + rowIds.getWordAddress(0) + liveBits.length;
+        return chain.touchFields() + rowIds.getTouchAddress(0) + liveBits.length;
     }
 
     /** Returns the bitmap word of a row. */
@@ -207,12 +231,17 @@ public final class RowGroup {
     }
 
     /** Returns the columns with a new reference. The caller must hold a pin on this row group. Thread-safe. */
-    public RowData openData() {
+    public RowReader openData() {
         return Objects.requireNonNull(tryOpenData(), "the row group has been freed");
     }
 
     /** Returns the columns with a new reference, or null if they have been freed. Thread-safe. */
-    public @Nullable RowData tryOpenData() {
+    public @Nullable RowReader tryOpenData() {
+        RowData referenced = tryReferenceData();
+        return referenced == null ? null : referenced.createReader();
+    }
+
+    private @Nullable RowData tryReferenceData() {
         while (true) {
             RowData current = data;
             if (current.tryAddReference()) {
@@ -234,13 +263,13 @@ public final class RowGroup {
     public void replaceData(RowData copy) {
         RowData previous = data;
         data = copy;
-        previous.releaseOwnership();
+        previous.releaseReference();
     }
 
     /** Frees the row group, which no pin can read. Open readers keep the columns. */
     public void releaseResources() {
         chain.clearEntries();
-        data.releaseOwnership();
+        data.releaseReference();
     }
 
     /** Ends the range of a write buffer at {@code nextRowId}, unless it ends earlier. */

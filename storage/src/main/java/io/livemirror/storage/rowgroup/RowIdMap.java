@@ -1,26 +1,28 @@
 package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.Layouts;
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.core.file.PagedRange;
 import io.livemirror.storage.memory.PageLoader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The ascending row ids of a row group's rows, read in place from its data file and valid as long as that is. It takes
+ * The ascending row ids of a row group's rows, read from its data file and valid as long as that is. It takes
  * no space if they are consecutive, two bits per id in their range if they are dense, and one long per row otherwise.
  */
 public final class RowIdMap {
     private static final int IDS_PER_WORD_SHIFT = 5;
     private static final int HEADER_LONG_COUNT = 3;
-    /** Gives {@link #getWordAddress} something to return for consecutive ids. */
+    /** Gives {@link #getTouchAddress} something to return for consecutive ids. */
     private static final MemorySegment NO_WORDS =
             Arena.global().allocate(Long.BYTES).asSlice(0, 0);
 
     private final Layout layout;
     private final long firstRowId;
     private final int rowCount;
-    private final long wordsAddress;
+    private final @Nullable PagedRange content;
     private final int wordCount;
 
     /** The ordinals are stored in data files. */
@@ -31,27 +33,35 @@ public final class RowIdMap {
         SORTED_ARRAY
     }
 
-    private RowIdMap(Layout layout, long firstRowId, int rowCount, MemorySegment words) {
+    private RowIdMap(Layout layout, long firstRowId, int rowCount, @Nullable PagedRange content) {
         this.layout = layout;
         this.firstRowId = firstRowId;
         this.rowCount = rowCount;
-        wordsAddress = words.address();
-        wordCount = (int) (words.byteSize() / Long.BYTES);
+        this.content = content;
+        wordCount = content == null ? 0 : (int) (content.getByteSize() / Long.BYTES) - HEADER_LONG_COUNT;
     }
 
     static RowIdMap createConsecutive(long firstRowId, int rowCount) {
-        return new RowIdMap(Layout.CONSECUTIVE, firstRowId, rowCount, NO_WORDS);
+        return new RowIdMap(Layout.CONSECUTIVE, firstRowId, rowCount, null);
     }
 
-    /** Opens the result of {@link #encodeRowIds} in native memory. */
-    static RowIdMap openMap(MemorySegment content) {
-        Layout layout = Layout.values()[(int) content.getAtIndex(Layouts.LONG, 0)];
-        long firstRowId = content.getAtIndex(Layouts.LONG, 1);
-        int rowCount = (int) content.getAtIndex(Layouts.LONG, 2);
-        // Lookups touch the address of the words even if there are none, which must not read the file.
-        return layout == Layout.CONSECUTIVE
-                ? createConsecutive(firstRowId, rowCount)
-                : new RowIdMap(layout, firstRowId, rowCount, content.asSlice(HEADER_LONG_COUNT * Long.BYTES));
+    /** Opens the result of {@link #encodeRowIds}. */
+    static RowIdMap openMap(PagedRange content) {
+        content.preloadPages();
+        Layout layout = Layout.values()[(int) content.readLong(0)];
+        long firstRowId = content.readLong(Long.BYTES);
+        int rowCount = (int) content.readLong(2 * Long.BYTES);
+        if (layout == Layout.CONSECUTIVE) {
+            content.releasePages();
+            return createConsecutive(firstRowId, rowCount);
+        }
+        return new RowIdMap(layout, firstRowId, rowCount, content);
+    }
+
+    void releasePages() {
+        if (content != null) {
+            content.releasePages();
+        }
     }
 
     /** Encodes {@code rowIds}, which are ascending and at least one, as the layout, the first id, the count and words. */
@@ -89,8 +99,12 @@ public final class RowIdMap {
         return words;
     }
 
+    private static long getWordOffset(long wordIndex) {
+        return (HEADER_LONG_COUNT + wordIndex) * Long.BYTES;
+    }
+
     private long readWord(long wordIndex) {
-        return NativeMemory.getLong(wordsAddress + wordIndex * Long.BYTES);
+        return Objects.requireNonNull(content).readLong(getWordOffset(wordIndex));
     }
 
     /** Returns the index of the row with {@code rowId}, or -1. */
@@ -115,10 +129,12 @@ public final class RowIdMap {
         return computeRank(word, offset) | absentMask;
     }
 
-    /** Returns a readable address: that of the word that {@link #findRowIndex} needs for {@code rowId}, if it needs one. */
-    public long getWordAddress(long rowId) {
+    /** Returns an address whose load brings what {@link #findRowIndex} needs for {@code rowId} into the processor's cache. */
+    public long getTouchAddress(long rowId) {
         int wordIndex = (int) ((rowId - firstRowId) >>> IDS_PER_WORD_SHIFT);
-        return wordsAddress + (long) Math.max(0, Math.min(wordIndex, wordCount - 1)) * Long.BYTES;
+        return content == null
+                ? NO_WORDS.address()
+                : content.getTouchAddress(getWordOffset(Math.max(0, Math.min(wordIndex, wordCount - 1))));
     }
 
     /** Requests the pages that {@link #findRowIndex} needs for {@code rowId}, and returns whether to wait for them. */
@@ -127,8 +143,10 @@ public final class RowIdMap {
         return switch (layout) {
             case CONSECUTIVE -> false;
             case RANKED_BITMAP ->
-                wordIndex < wordCount && pages.requestSharedRange(wordsAddress + wordIndex * Long.BYTES, Long.BYTES);
-            case SORTED_ARRAY -> pages.requestRange(wordsAddress, (long) wordCount * Long.BYTES);
+                wordIndex < wordCount
+                        && pages.requestRange(Objects.requireNonNull(content), getWordOffset(wordIndex), Long.BYTES);
+            case SORTED_ARRAY ->
+                pages.requestRange(Objects.requireNonNull(content), getWordOffset(0), (long) wordCount * Long.BYTES);
         };
     }
 

@@ -3,7 +3,7 @@ package io.livemirror.storage.rowgroup;
 import java.util.List;
 
 /** The ascending {@code rowIndexes} of a row group. It holds a reference to {@code data} until it is closed. */
-public record RowSelection(RowData data, RowIdMap rowIds, int[] rowIndexes) implements AutoCloseable {
+public record RowSelection(RowReader data, RowIdMap rowIds, int[] rowIndexes) implements AutoCloseable {
     public int getRowCount() {
         return rowIndexes.length;
     }

@@ -4,19 +4,19 @@ import io.livemirror.core.encoding.AppendableColumn;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.ColumnSlice;
+import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.storage.memory.MemoryAccount;
 import io.livemirror.storage.memory.MemoryBudget;
-import io.livemirror.storage.memory.NativeMemory;
 import io.livemirror.storage.memory.PairArray;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in memory. Full blocks are encoded into pooled pages, so a buffer of fewer rows than a block takes no page. */
-public final class WriteBuffer extends RowData {
+public final class WriteBuffer extends RowData implements RowReader {
     /** Heap use is reported in steps of this size, which keeps a shared counter off the path of most appends. */
     private static final int HEAP_ACCOUNTING_STEP_BYTES = 1 << 13;
 
@@ -74,6 +74,7 @@ public final class WriteBuffer extends RowData {
                 target.append(buffer.toVector(), 0, 1);
             } else {
                 target.appendBytes(value.column().readBytes(value.rowIndexes()[0]));
+                value.column().releaseBlocks();
             }
             totalBytes += target.getByteSize();
         }
@@ -134,6 +135,22 @@ public final class WriteBuffer extends RowData {
     public @Nullable EncodedColumn findColumn(int columnId) {
         int columnIndex = schema.findColumnIndex(columnId);
         return columnIndex < 0 ? null : columns[columnIndex];
+    }
+
+    @Override
+    public @Nullable EncodedColumn peekColumn(int columnId) {
+        return findColumn(columnId);
+    }
+
+    /** The columns have no state per reader. */
+    @Override
+    RowReader createReader() {
+        return this;
+    }
+
+    @Override
+    public void close() {
+        releaseReference();
     }
 
     @Override

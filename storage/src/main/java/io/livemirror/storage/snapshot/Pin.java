@@ -24,8 +24,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A timestamp and the version of the source that was current when it was pinned. A call that reads mapped files holds a
- * reference, so that a concurrent {@link #close} cannot unmap them.
+ * A timestamp and the version of the source that was current when it was pinned. A call that reads files holds a
+ * reference, so that a concurrent {@link #close} cannot close them.
  */
 public final class Pin extends ReferenceCounted implements SnapshotPin {
     private static final TableCorruption PAST_CORRUPTION =
@@ -127,7 +127,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         return views;
     }
 
-    /** Returns the table's structure at the time of the pin, whose files stay mapped until it is closed. */
+    /** Returns the table's structure at the time of the pin, whose files stay open until it is closed. */
     public @Nullable TableVersion findTable(int tableId) {
         SourceVersion pinned = Objects.requireNonNull(version);
         TableVersion table = pinned.tables().get(tableId);

@@ -6,8 +6,8 @@ import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.index.RecentKeyTable;
-import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -197,7 +197,7 @@ final class ChangeReplayer {
             if (replacedOffset >= 0) {
                 return suppliedBytes + rowSizes[(int) replacedOffset];
             }
-            try (RowData stored = group.openData()) {
+            try (RowReader stored = group.openData()) {
                 return suppliedBytes
                         + RowSizes.sumOmittedBytes(changes, rowIndex, stored, locator.getRowIndex(probeIndex));
             }

@@ -48,7 +48,8 @@ final class LargeRowWriter {
                     new long[] {rowId},
                     column -> List.of(values.get(schema.findColumnIndex(column.id()))));
             group.sealAt(rowId + 1);
-            group.replaceData(new FileData(output.mapLocally(), "large row of sourceId=" + context.sourceId()));
+            group.replaceData(
+                    FileData.openLocally(context.objects(), output, "large row of sourceId=" + context.sourceId()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write a row of %d bytes to the local disk".formatted(byteCount), e);
         }

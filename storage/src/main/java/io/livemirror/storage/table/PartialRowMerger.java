@@ -8,8 +8,8 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.memory.PairArray;
-import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +36,7 @@ final class PartialRowMerger implements AutoCloseable {
     private final ScatteredGather gather;
 
     /** The elements of {@code orderedOffsets} whose replaced rows are in {@code data}. */
-    private record StoredRows(RowData data, int start, int end) {}
+    private record StoredRows(RowReader data, int start, int end) {}
 
     /** {@code replacedProbeIndexes} has, for each row of the slice, the probe of {@code locator} for the replaced row. */
     PartialRowMerger(
@@ -53,7 +53,7 @@ final class PartialRowMerger implements AutoCloseable {
         storedRowIndexes = new int[rowCount];
         gatheredRowIndexes = new int[rowCount];
         valueIndexes = new int[rowCount];
-        gather = new ScatteredGather(rowCount);
+        gather = new ScatteredGather();
         PairArray offsetsByRowId = new PairArray(rowCount);
         for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
             int probeIndex = replacedProbeIndexes[rowOffset];

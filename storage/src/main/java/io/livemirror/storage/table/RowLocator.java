@@ -168,7 +168,7 @@ final class RowLocator {
             bits += rowGroups[index].getChain().touchFields();
         }
         for (int index = 0; index < count; index++) {
-            words[index] = rowGroups[index].getRowIds().getWordAddress(candidateRowIds[index]);
+            words[index] = rowGroups[index].getRowIds().getTouchAddress(candidateRowIds[index]);
         }
         CacheLines.loadAddresses(words, count, words);
         for (int index = 0; index < count; index++) {

@@ -2,11 +2,12 @@ package io.livemirror.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.memory.PairArray;
-import io.livemirror.storage.memory.RecentPages;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SpillDirectory;
 import java.io.IOException;
@@ -24,6 +25,8 @@ class IndexRunTest {
     private static final int RUN_ROW_COUNT = 50_000;
 
     private static final long FIRST_ROW_ID = 1L << 40;
+    /** Smaller than one run. */
+    private static final BufferPool POOL = new BufferPool(0, () -> 0);
 
     @SuppressWarnings("ImmutableEnumChecker")
     enum Codes {
@@ -57,7 +60,7 @@ class IndexRunTest {
                     .distinct()
                     .toArray();
             PairArray matches = new PairArray(1);
-            try (IndexRun merged = new IndexRun(output.mapLocally(), null, "merged")) {
+            try (IndexRun merged = openRun(output)) {
                 new RunProber()
                         .findEntries(
                                 new IndexRun[] {merged},
@@ -89,7 +92,7 @@ class IndexRunTest {
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
                 IndexRun older = writeRun(spills, codes, 0);
                 IndexRun newer = writeRun(spills, codes, newerOffset)) {
-            PageLoader pages = new PageLoader(new RecentPages(), 0);
+            PageLoader pages = new PageLoader();
             List<Long> foundOffsets = new ArrayList<>();
             for (long code : LongStream.range(0, 2L * RUN_ROW_COUNT)
                     .map(codes.function)
@@ -128,7 +131,11 @@ class IndexRunTest {
                     new IndexRunWriter(output, FIRST_ROW_ID + firstOffset, FIRST_ROW_ID + firstOffset + RUN_ROW_COUNT);
             writer.writeEntries(entries);
             writer.finishRun();
-            return new IndexRun(output.mapLocally(), null, "run");
+            return openRun(output);
         }
+    }
+
+    private static IndexRun openRun(ObjectOutput output) throws IOException {
+        return new IndexRun(new CheckedFile(output.openLocalFile(), "run"), POOL, null);
     }
 }

@@ -2,10 +2,12 @@ package io.livemirror.storage.rowgroup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.PagedRange;
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.vector.Vectors;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -20,20 +22,13 @@ class RowIdMapTest {
         rowIds[0] = 1L << 40;
         Arrays.parallelPrefix(rowIds, Long::sum);
 
-        try (Arena arena = Arena.ofConfined()) {
-            assertMap(
-                    RowIdMap.openMap(arena.allocateFrom(ValueLayout.JAVA_BYTE, RowIdMap.encodeRowIds(rowIds))), rowIds);
-        }
+        assertMap(openMap(rowIds), rowIds);
     }
 
     @Test
     void lookupOfConsecutiveIdsDoesNotTouchTheFile() {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment section =
-                    arena.allocateFrom(ValueLayout.JAVA_BYTE, RowIdMap.encodeRowIds(new long[] {7, 8, 9}));
-            assertThat(RowIdMap.openMap(section).getWordAddress(8))
-                    .isEqualTo(RowIdMap.createConsecutive(0, 1).getWordAddress(0));
-        }
+        assertThat(openMap(new long[] {7, 8, 9}).getTouchAddress(8))
+                .isEqualTo(RowIdMap.createConsecutive(0, 1).getTouchAddress(0));
     }
 
     private static void assertMap(RowIdMap map, long[] rowIds) {
@@ -47,5 +42,16 @@ class RowIdMapTest {
                 assertThat(map.getRowId(position)).isEqualTo(rowId);
             }
         }
+    }
+
+    private static RowIdMap openMap(long[] rowIds) {
+        MemorySegment content = MemorySegment.ofArray(RowIdMap.encodeRowIds(rowIds));
+        return RowIdMap.openMap(new PagedRange(
+                new CheckedFile(ReadableFile.wrapSegment(content), "file"),
+                new BufferPool(0, () -> 0),
+                0,
+                content.byteSize(),
+                CheckedFile.computeChecksum(content),
+                "row ids"));
     }
 }

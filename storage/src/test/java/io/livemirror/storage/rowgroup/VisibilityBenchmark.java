@@ -58,7 +58,7 @@ public final class VisibilityBenchmark {
                 bitmapMicros[repeat] =
                         measureMicros(groups, group -> group.copyUndeletedBits(timestamp, 0, words.length, words));
                 scanMicros[repeat] =
-                        measureMicros(groups, group -> sumColumn(group.getData().findColumn(1), buffer));
+                        measureMicros(groups, group -> sumColumn(group.getData().peekColumn(1), buffer));
             }
             System.out.printf(
                     "%d%% of rows in the chain: bitmap %.1f us, scan %.0f us, ratio %.1f%%%n",

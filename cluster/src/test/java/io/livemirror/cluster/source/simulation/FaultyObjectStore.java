@@ -3,7 +3,6 @@ package io.livemirror.cluster.source.simulation;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,12 +39,6 @@ final class FaultyObjectStore implements ObjectStore {
     public byte[] get(String key) throws IOException {
         failRandomly();
         return reliableStore.get(key);
-    }
-
-    @Override
-    public MemorySegment map(String key, Arena arena) throws IOException {
-        failRandomly();
-        return reliableStore.map(key, arena);
     }
 
     @Override

@@ -124,7 +124,7 @@ final class GatewayChecker {
                     () -> "timestamp=%d has catalogVersion=%d after %s"
                             .formatted(timestampMicros, catalog.version(), completion));
         }
-        if (cursors.size() < MAX_CURSOR_COUNT && scheduler.drawChance(0.05)) {
+        if (cluster.holdsRandomPins && cursors.size() < MAX_CURSOR_COUNT && scheduler.drawChance(0.05)) {
             SnapshotLease lease = SnapshotLease.create(scheduler.random.nextLong(), timestampMicros, sources, true, 0);
             node.getPins().addLease(lease);
             node.getPins().requestConfirmation(lease, view);

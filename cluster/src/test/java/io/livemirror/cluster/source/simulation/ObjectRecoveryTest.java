@@ -27,6 +27,7 @@ class ObjectRecoveryTest {
 
     @BeforeEach
     void writeCheckpoints() {
+        cluster.holdsRandomPins = false;
         cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
         cluster.waitUntil("the source has a leader", cluster::isSettled);
         scheduler.runFor(6 * Scheduler.SECOND);

@@ -1,19 +1,16 @@
 package io.livemirror.cluster.source.simulation;
 
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.objectstore.PartialMapping;
-import io.livemirror.storage.memory.NativeMemory;
+import io.livemirror.objectstore.ObjectStore.Caching;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** One node's connection to the object store. It reads data files on demand, and can fail or return zeros. */
 final class RemoteObjectStore implements ObjectStore {
-    private static final long EVICTION_INTERVAL_NANOS = 300 * Scheduler.MILLISECOND;
 
     /** The objects that this node reads from its own copy. */
     final MemoryObjectStore cache = new MemoryObjectStore();
@@ -54,33 +51,23 @@ final class RemoteObjectStore implements ObjectStore {
         return zeroedKeys.test(key) ? new byte[content.length] : content;
     }
 
-    @Override
-    public MemorySegment map(String key, Arena arena) throws IOException {
-        return arena.allocateFrom(ValueLayout.JAVA_BYTE, readThroughCache(key));
-    }
-
-    private byte[] readThroughCache(String key) throws IOException {
-        return cache.list(key).contains(key) ? cache.get(key) : get(key);
+    private byte[] readContent(String key, Caching caching) throws IOException {
+        return caching != Caching.NONE && cache.list(key).contains(key) ? cache.get(key) : get(key);
     }
 
     @Override
-    public PartialMapping mapOnDemand(String key, Arena arena, PartialMapping.Download download) throws IOException {
-        MemorySegment segment = arena.allocate(readThroughCache(key).length);
-        return new PartialMapping() {
+    public ReadableFile open(String key, Caching caching) throws IOException {
+        long byteSize = readContent(key, caching).length;
+        return new ReadableFile() {
             @Override
-            public MemorySegment getSegment() {
-                return segment;
+            public long getByteSize() {
+                return byteSize;
             }
 
             @Override
-            public int getGeneration() {
-                return (int) (cluster.scheduler.getNowNanos() / EVICTION_INTERVAL_NANOS);
-            }
-
-            @Override
-            public void loadRange(long start, long end, long readAheadEnd) throws IOException {
-                NativeMemory.getSegment(segment.address() + start, end - start)
-                        .copyFrom(MemorySegment.ofArray(readThroughCache(key)).asSlice(start, end - start));
+            public void readBytes(long position, MemorySegment target) throws IOException {
+                ReadableFile.wrapSegment(MemorySegment.ofArray(readContent(key, caching)))
+                        .readBytes(position, target);
             }
         };
     }

@@ -48,6 +48,9 @@ final class SimulatedCluster implements AutoCloseable {
 
     boolean hasDiscardedRows;
 
+    /** False in a test that asserts which objects exist, because a pin keeps replaced ones. */
+    boolean holdsRandomPins = true;
+
     /** Whether a fault has lasted long enough for objects to be deleted without the reply of a node. */
     boolean hasLongFault;
 

@@ -2,6 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.io.ReadableFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -92,6 +94,18 @@ final class SimulatedDisk implements Disk {
     public MemorySegment mapFile(Path path, Arena arena) throws IOException {
         byte[] bytes = getContent(path).bytes;
         return arena.allocate(bytes.length, BLOCK_BYTES).copyFrom(MemorySegment.ofArray(bytes));
+    }
+
+    @Override
+    public ReadableFile openTemporaryFile(Path path) throws IOException {
+        byte[] bytes = readFile(path);
+        deleteRecursively(path);
+        return ReadableFile.wrapSegment(MemorySegment.ofArray(bytes));
+    }
+
+    @Override
+    public DiskSpace measureSpace(Path directory) {
+        return DiskSpace.UNLIMITED;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.source.SourceNode;
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.protocol.transport.Transport;
@@ -91,6 +92,7 @@ final class SimulatedProcess {
                 createExecutor(() -> node.maximumReplayNanos),
                 backgroundExecutor);
         balancer = new Balancer(catalogs, transport, () -> LoadReport.collect(sourceNode), this::submitLogTask);
+        scheduleEviction();
         scheduleCycle(0);
     }
 
@@ -138,6 +140,16 @@ final class SimulatedProcess {
             }
         });
         engine.close();
+    }
+
+    /** The data of a simulation fits the smallest pool, which would then never read an object twice. */
+    private void scheduleEviction() {
+        scheduler.schedule(
+                scheduler.random.nextLong(Scheduler.SECOND),
+                () -> runTask(() -> {
+                    engine.getBufferPool().evictAllBuffers();
+                    scheduleEviction();
+                }));
     }
 
     private Executor createExecutor(LongSupplier maximumDelayNanos) {
@@ -214,6 +226,11 @@ final class SimulatedProcess {
         @Override
         public DroppedSources getDroppedSources() {
             return engine.getDroppedSources();
+        }
+
+        @Override
+        public BufferPool getBufferPool() {
+            return engine.getBufferPool();
         }
 
         @Override

@@ -92,7 +92,7 @@ final class SnapshotChecker {
             return true;
         }
         boolean isRead = checkPin(process.node, pin, sender);
-        if (scheduler.drawChance(0.9)) {
+        if (scheduler.drawChance(0.9) || !cluster.holdsRandomPins) {
             pin.close();
             return isRead;
         }

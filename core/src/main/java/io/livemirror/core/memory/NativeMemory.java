@@ -1,4 +1,4 @@
-package io.livemirror.storage.memory;
+package io.livemirror.core.memory;
 
 import io.livemirror.core.libc.VirtualMemory;
 import java.lang.foreign.MemorySegment;
@@ -10,22 +10,17 @@ import org.agrona.UnsafeApi;
  */
 public final class NativeMemory {
     public static final int OS_PAGE_BYTES = 4096;
-
-    /** A larger request would delay the lookups and log writes behind it, and Linux can truncate it. */
-    private static final int LOAD_STEP_BYTES = 128 << 10;
+    public static final int HUGE_PAGE_BYTES = 2 << 20;
 
     private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     /** Hints to the Linux kernel. Other systems ignore them. */
     public enum Advice {
-        NORMAL_ACCESS(0),
-        RANDOM_ACCESS(1),
-        WILL_NEED(3),
+
         /** Frees anonymous pages, which then read as zeros. */
         DONT_NEED(4),
         HUGE_PAGES(14),
         /** Takes the page faults in the system call. In Java code they would delay every safepoint. */
-        POPULATE_READ(22),
         POPULATE_WRITE(23),
         /** Copies the range into huge pages before it returns. Linux 6.1 or later. */
         COLLAPSE(25);
@@ -77,21 +72,5 @@ public final class NativeMemory {
     public static void adviseRange(long address, long byteCount, Advice advice) {
         long pageAddress = address & -OS_PAGE_BYTES;
         VirtualMemory.adviseRange(pageAddress, address + byteCount - pageAddress, advice.code);
-    }
-
-    public static void adviseSegment(MemorySegment segment, Advice advice) {
-        adviseRange(segment.address(), segment.byteSize(), advice);
-    }
-
-    /**
-     * Reads exactly the pages of a part of a mapped file, in large requests, and maps them. A page fault would read either
-     * one page or megabytes around it, and would delay every safepoint meanwhile.
-     */
-    public static void loadSegment(MemorySegment segment) {
-        for (long offset = 0; offset < segment.byteSize(); offset += LOAD_STEP_BYTES) {
-            long byteCount = Math.min(LOAD_STEP_BYTES, segment.byteSize() - offset);
-            adviseRange(segment.address() + offset, byteCount, Advice.WILL_NEED);
-            adviseRange(segment.address() + offset, byteCount, Advice.POPULATE_READ);
-        }
     }
 }

@@ -1,0 +1,268 @@
+package io.livemirror.core.buffer;
+
+import io.livemirror.core.io.IoClass;
+import io.livemirror.core.memory.NativeMemory;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that holds the verified parts of a node's files. Reads fill one segment after another. A full pool gets the
+ * next segment by sweeping the oldest one, which evicts the buffers that nothing has used since its last sweep. Memory is
+ * reused in place, because giving each file stable addresses costs seven times as much; see journal/buffer-pool.md.
+ * Thread-safe.
+ */
+public final class BufferPool {
+    /** The index takes up to this share from the other regions, and they take nothing from it below that. */
+    private static final double INDEX_SHARE = 0.6;
+
+    private static final double TRANSIENT_SHARE = 0.2;
+    private static final long MAX_TRANSIENT_BYTES = 64 << 20;
+    private static final int MIN_SEGMENT_BYTES = 16 << 10;
+    /** Enough for every appender, and for the reads in progress. */
+    private static final int MIN_SEGMENT_COUNT = 16;
+
+    private static final int TARGET_SEGMENT_COUNT = 256;
+    private static final int SAMPLE_COUNT = 8;
+    /** After this many sweeps that free too little, a sweep also evicts referenced buffers. */
+    private static final int SECOND_CHANCE_SWEEP_COUNT = 4;
+
+    private static final int MAX_SWEEP_COUNT = 32;
+
+    private final long segmentBytes;
+    private final LongSupplier capacitySupplier;
+    private final SegmentQueues queues;
+    private final Map<Region, RegionState> states = new EnumMap<>(Region.class);
+    private final LongAdder loadedBytes = new LongAdder();
+
+    public enum Region {
+        /** The pages of index runs and row id maps. */
+        INDEX,
+        COLUMNS,
+        /** Blocks that are probably read once: by a rewrite, or by a scan that does not fit the pool. */
+        TRANSIENT
+    }
+
+    private static final class RegionState {
+        /** Replay never waits for the lock of a thread with a lower priority that is sweeping. */
+        final Appender replayAppender = new Appender();
+
+        final Appender otherAppender = new Appender();
+        volatile boolean isEvicting;
+    }
+
+    private static final class Appender {
+        @Nullable
+        PoolSegment segment;
+    }
+
+    /** The capacity may change, up to {@code maxBytes}. After it falls, the owner calls {@link #releaseExcess}. */
+    public BufferPool(long maxBytes, LongSupplier capacitySupplier) {
+        this.capacitySupplier = capacitySupplier;
+        segmentBytes = Math.clamp(
+                Long.highestOneBit(maxBytes / TARGET_SEGMENT_COUNT), MIN_SEGMENT_BYTES, NativeMemory.HUGE_PAGE_BYTES);
+        queues = new SegmentQueues(segmentBytes, Math.max(maxBytes, MIN_SEGMENT_COUNT * segmentBytes));
+        for (Region region : Region.values()) {
+            states.put(region, new RegionState());
+        }
+    }
+
+    public long getCapacityBytes() {
+        return Math.max(capacitySupplier.getAsLong(), MIN_SEGMENT_COUNT * segmentBytes);
+    }
+
+    public long getUsedBytes() {
+        return queues.getTotalBytes();
+    }
+
+    public long getUsedBytes(Region region) {
+        return queues.getRegionBytes(region);
+    }
+
+    /** Returns the bytes that have been read into the pool so far. */
+    public long getLoadedBytes() {
+        return loadedBytes.sum();
+    }
+
+    /** Returns the size above which an allocation needs new memory from the system, which is slow. */
+    public long getMaxPooledBytes() {
+        return segmentBytes / 2;
+    }
+
+    /** Returns whether a region has lost buffers of open files since it last found unused memory. */
+    public boolean isEvicting(Region region) {
+        return getState(region).isEvicting;
+    }
+
+    private RegionState getState(Region region) {
+        return Objects.requireNonNull(states.get(region));
+    }
+
+    /** Never fails: while all buffers are pinned, the pool exceeds its capacity by the column reads in progress. */
+    public BufferAllocation allocateBytes(Region region, long byteCount) {
+        loadedBytes.add(byteCount);
+        BufferAllocation allocation = byteCount <= getMaxPooledBytes() ? tryAppend(region, byteCount) : null;
+        while (allocation == null && region == Region.INDEX) {
+            // Pages are read without a pin, so their memory must never be freed.
+            LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(100));
+            allocation = tryAppend(region, byteCount);
+        }
+        return allocation != null ? allocation : allocateDedicated(region, byteCount);
+    }
+
+    private @Nullable BufferAllocation tryAppend(Region region, long byteCount) {
+        RegionState state = getState(region);
+        Appender appender = IoClass.getCurrent() == IoClass.REPLAY ? state.replayAppender : state.otherAppender;
+        synchronized (appender) {
+            if (appender.segment != null && appender.segment.getFreeBytes() < PoolSegment.alignSize(byteCount)) {
+                appender.segment.removeUser();
+                appender.segment = null;
+            }
+            if (appender.segment == null) {
+                appender.segment = claimSegment(region, PoolSegment.alignSize(byteCount));
+            }
+            return appender.segment == null ? null : appender.segment.allocateBytes(byteCount);
+        }
+    }
+
+    private @Nullable PoolSegment claimSegment(Region region, long byteCount) {
+        boolean mayGrow = !needsEviction(region, segmentBytes);
+        PoolSegment segment = claimSparseSegment(region, Math.max(byteCount, segmentBytes / (mayGrow ? 2 : 4)));
+        if (segment == null && mayGrow) {
+            segment = queues.tryAddSegment(region, getCapacityBytes());
+        }
+        if (segment != null) {
+            getState(region).isEvicting = false;
+            return segment;
+        }
+        for (int sweepCount = 0; sweepCount < MAX_SWEEP_COUNT; sweepCount++) {
+            segment = sweepOldest(
+                    region,
+                    sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : segmentBytes / 2,
+                    sweepCount >= MAX_SWEEP_COUNT / 2);
+            if (segment == null) {
+                return null;
+            }
+            if (segment.dedicatedAddress == 0
+                    && (segment.isEmpty()
+                            || (segment.region == region
+                                    && segment.getFreeBytes() >= Math.max(byteCount, segmentBytes / 4)))) {
+                return queues.moveToEnd(segment, region);
+            }
+            releaseIfEmpty(segment);
+            segment = needsEviction(region, segmentBytes) ? null : queues.tryAddSegment(region, getCapacityBytes());
+            if (segment != null) {
+                return segment;
+            }
+        }
+        return null;
+    }
+
+    /** Looks for a segment in which the buffers of closed files have left {@code minFreeBytes}, and compacts it. */
+    private @Nullable PoolSegment claimSparseSegment(Region region, long minFreeBytes) {
+        for (int sampleCount = 0; sampleCount < SAMPLE_COUNT; sampleCount++) {
+            PoolSegment segment = queues.claimNextSample();
+            if (segment != null) {
+                boolean isInRegion = segment.region == region;
+                if ((isInRegion || !exceedsShare(region, segmentBytes) || region == Region.INDEX)
+                        && segment.countLiveBytes() <= (isInRegion ? segmentBytes - minFreeBytes : 0)) {
+                    segment.sweepBuffers(Long.MAX_VALUE, true);
+                    if (isInRegion ? segment.getFreeBytes() >= minFreeBytes : segment.isEmpty()) {
+                        return queues.moveToEnd(segment, region);
+                    }
+                }
+                segment.removeUser();
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Claims and sweeps the oldest segment that {@code region} may take memory from. Only its own keeps referenced
+     * buffers. With {@code prefersOwn}, it is taken first, because those of the other regions have proved to be pinned.
+     */
+    private @Nullable PoolSegment sweepOldest(Region region, long maxKeptBytes, boolean prefersOwn) {
+        Region first = prefersOwn || exceedsShare(region, segmentBytes)
+                ? region
+                : exceedsShare(Region.INDEX, -segmentBytes)
+                        ? Region.INDEX
+                        : exceedsShare(Region.TRANSIENT, 0) ? Region.TRANSIENT : Region.COLUMNS;
+        for (Region victim : List.of(first, Region.COLUMNS, Region.TRANSIENT, region)) {
+            PoolSegment segment = queues.claimOldest(victim);
+            if (segment != null) {
+                getState(victim).isEvicting = segment.countLiveBytes() > 0;
+                segment.sweepBuffers(victim == region && victim != Region.TRANSIENT ? maxKeptBytes : 0, false);
+                return segment;
+            }
+        }
+        return null;
+    }
+
+    private boolean exceedsShare(Region region, long addedBytes) {
+        long byteCount = queues.getRegionBytes(region) + addedBytes;
+        return switch (region) {
+            case INDEX -> byteCount > INDEX_SHARE * getCapacityBytes();
+            case TRANSIENT -> byteCount > MAX_TRANSIENT_BYTES || byteCount > TRANSIENT_SHARE * getCapacityBytes();
+            case COLUMNS -> false;
+        };
+    }
+
+    private boolean needsEviction(Region region, long addedBytes) {
+        return getUsedBytes() + addedBytes > getCapacityBytes()
+                || (region == Region.TRANSIENT && exceedsShare(region, Math.min(addedBytes, segmentBytes)));
+    }
+
+    private BufferAllocation allocateDedicated(Region region, long byteCount) {
+        // The memory is counted first, so that concurrent callers do not take the same room. It is not touched yet.
+        PoolSegment segment = queues.addDedicatedSegment(region, byteCount);
+        long maxSweepCount = MAX_SWEEP_COUNT + byteCount / getMaxPooledBytes();
+        for (int sweepCount = 0; sweepCount < maxSweepCount && needsEviction(region, 0); sweepCount++) {
+            releaseIfEmpty(sweepOldest(region, sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : 0, false));
+        }
+        BufferAllocation allocation = segment.allocateBytes(byteCount);
+        segment.removeUser();
+        return allocation;
+    }
+
+    private void releaseIfEmpty(@Nullable PoolSegment claimed) {
+        if (claimed != null && claimed.isEmpty()) {
+            queues.releaseSegment(claimed);
+        } else if (claimed != null) {
+            claimed.removeUser();
+        }
+    }
+
+    /** Returns one segment to the system, if the pool is above its capacity. */
+    public void releaseExcess() {
+        if (getUsedBytes() > getCapacityBytes()) {
+            releaseIfEmpty(sweepOldest(Region.COLUMNS, 0, false));
+        }
+    }
+
+    /** Evicts every buffer that is not in use. */
+    public void evictAllBuffers() {
+        states.forEach((region, state) -> {
+            for (Appender appender : List.of(state.replayAppender, state.otherAppender)) {
+                synchronized (appender) {
+                    if (appender.segment != null) {
+                        appender.segment.removeUser();
+                    }
+                    appender.segment = null;
+                }
+            }
+            for (int remainingCount = queues.countSegments(region); remainingCount > 0; remainingCount--) {
+                PoolSegment segment = queues.claimOldest(region);
+                if (segment != null) {
+                    segment.sweepBuffers(0, false);
+                }
+                releaseIfEmpty(segment);
+            }
+        });
+    }
+}

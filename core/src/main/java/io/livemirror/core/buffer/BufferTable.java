@@ -1,0 +1,113 @@
+package io.livemirror.core.buffer;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Where the buffers of one column or one paged file are in the pool. Thread-safe.
+ *
+ * <p>A slot is one word, so that finding, pinning and evicting its buffer are each one atomic operation:
+ *
+ * <pre>
+ * address / 64, or 0 if absent: 42 bits | version: 9 bits | referenced: 1 bit | pin count: 12 bits
+ * </pre>
+ *
+ * A pinned buffer is neither moved nor evicted. A reader of a few bytes needs no pin: it reads them, and then checks that
+ * the slot still has the same address and version.
+ */
+public final class BufferTable {
+    /** Every buffer starts at a multiple of this. */
+    public static final int ALIGNMENT = 64;
+
+    private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final long PIN_MASK = (1 << 12) - 1;
+    private static final long REFERENCED = 1 << 12;
+    private static final int VERSION_SHIFT = 13;
+    private static final int ADDRESS_SHIFT = 22;
+    private static final long VERSION_MASK = (1L << ADDRESS_SHIFT) - (1L << VERSION_SHIFT);
+
+    private final long[] slots;
+    private volatile boolean isClosed;
+
+    public BufferTable(int slotCount) {
+        slots = new long[slotCount];
+    }
+
+    /** Returns the argument of {@link #getAddress} and {@link #isUnchanged}. */
+    public long readSlot(int index) {
+        return (long) SLOTS.getAcquire(slots, index);
+    }
+
+    /** Returns the address in a slot, or 0 if its buffer is absent. */
+    public static long getAddress(long slot) {
+        return (slot >>> ADDRESS_SHIFT) * ALIGNMENT;
+    }
+
+    /** Returns whether what has been read from the address in {@code slot} is valid. */
+    public boolean isUnchanged(int index, long slot) {
+        VarHandle.acquireFence();
+        return (readSlot(index) ^ slot) >>> VERSION_SHIFT == 0;
+    }
+
+    /** Records a use of a buffer, which protects it from the next sweep. Returns its address, or 0. */
+    public long markReferenced(int index) {
+        long slot = readSlot(index);
+        if ((slot & REFERENCED) == 0 && getAddress(slot) != 0) {
+            SLOTS.compareAndSet(slots, index, slot, slot | REFERENCED);
+        }
+        return getAddress(slot);
+    }
+
+    /** Pins a buffer and returns its address, or returns 0 if it is absent. */
+    public long tryPin(int index, boolean marksReferenced) {
+        while (true) {
+            long slot = readSlot(index);
+            if (getAddress(slot) == 0) {
+                return 0;
+            }
+            if ((slot & PIN_MASK) == PIN_MASK) {
+                LockSupport.parkNanos(1);
+            } else if (SLOTS.compareAndSet(slots, index, slot, (slot + 1) | (marksReferenced ? REFERENCED : 0))) {
+                return getAddress(slot);
+            }
+        }
+    }
+
+    public void releasePin(int index) {
+        SLOTS.getAndAdd(slots, index, -1L);
+    }
+
+    /** States that nothing will read the buffers again, so that their memory is reused before any other. */
+    public void markClosed() {
+        isClosed = true;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    boolean isReferenced(int index) {
+        return (readSlot(index) & REFERENCED) != 0;
+    }
+
+    /** Returns false if another thread has loaded the buffer. */
+    boolean tryPublish(int index, long address, int pinCount) {
+        long slot = readSlot(index);
+        return getAddress(slot) == 0
+                && SLOTS.compareAndSet(slots, index, slot, (address / ALIGNMENT) << ADDRESS_SHIFT | slot | pinCount);
+    }
+
+    /** Makes a present buffer absent, unless it is pinned. */
+    boolean tryRemove(int index) {
+        while (true) {
+            long slot = readSlot(index);
+            if ((slot & PIN_MASK) != 0) {
+                return false;
+            }
+            if (SLOTS.compareAndSet(slots, index, slot, (slot + (1L << VERSION_SHIFT)) & VERSION_MASK)) {
+                return true;
+            }
+        }
+    }
+}

@@ -1,0 +1,258 @@
+package io.livemirror.core.file;
+
+import io.livemirror.core.buffer.BufferAllocation;
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.buffer.BufferTable;
+import io.livemirror.core.encoding.BlockHeader;
+import io.livemirror.core.encoding.ColumnBlock;
+import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.file.FileFormat.Extent;
+import io.livemirror.core.io.IoClass;
+import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.core.type.DataType;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.ThreadLocalRandom;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's access to a column of a data file. It loads and verifies the blocks that are not in the pool, and pins the
+ * directory and the block that it has last returned, until {@link #releaseBlocks}.
+ */
+public final class FileColumnReader implements EncodedColumn {
+    /** The most that one read of consecutive blocks takes, which keeps them in the processor's cache until they are scanned. */
+    private static final int MAX_READ_BYTES = 128 << 10;
+
+    private static final int MAX_RETAINED_BLOCK_BYTES = 128 << 10;
+    /** While the pool is full, a scan adds one in this many of its reads to it, so that only repeated scans displace much. */
+    private static final int ADMISSION_INTERVAL = 16;
+
+    private final FileColumn column;
+    private final BufferPool pool;
+    private @Nullable BufferTable buffers;
+    private @Nullable MemorySegment directory;
+    private @Nullable ColumnBlock block;
+    private @Nullable IntArrayList retainedIndexes;
+    private int lastIndex = -2;
+    /** The blocks of this reader's last read. Their first use does not show that they are worth keeping. */
+    private int loadedStartIndex;
+
+    private int loadedEndIndex;
+    private int readBytes = MAX_READ_BYTES;
+
+    FileColumnReader(FileColumn column, BufferPool pool) {
+        this.column = column;
+        this.pool = pool;
+    }
+
+    public int getColumnId() {
+        return column.columnId;
+    }
+
+    @Override
+    public DataType getType() {
+        return column.type;
+    }
+
+    @Override
+    public int getRowCount() {
+        return column.rowCount;
+    }
+
+    @Override
+    public ColumnStatistics getStatistics() {
+        return column.statistics;
+    }
+
+    @Override
+    public ColumnStatistics getBlockStatistics(int blockIndex) {
+        return FileFormat.readBlockStatistics(getDirectory(), blockIndex);
+    }
+
+    @Override
+    public ColumnBlock getBlock(int blockIndex) {
+        if (block == null || blockIndex != lastIndex) {
+            releaseLastBlock();
+            block = pinBlock(blockIndex);
+        }
+        return block;
+    }
+
+    @Override
+    public boolean canRetainBlocks() {
+        return column.dictionaryExtent.offset() - column.startOffset
+                <= (long) MAX_RETAINED_BLOCK_BYTES * column.getBlockCount();
+    }
+
+    @Override
+    public ColumnBlock getRetainedBlock(int blockIndex) {
+        releaseLastBlock();
+        if (retainedIndexes == null) {
+            retainedIndexes = new IntArrayList();
+        }
+        ColumnBlock retained = pinBlock(blockIndex);
+        retainedIndexes.addInt(blockIndex);
+        return retained;
+    }
+
+    @Override
+    public void releaseBlocks() {
+        releaseLastBlock();
+        if (retainedIndexes != null) {
+            retainedIndexes.forEachOrderedInt(getBuffers()::releasePin);
+            retainedIndexes.clear();
+        }
+        if (directory != null) {
+            directory = null;
+            getBuffers().releasePin(column.getBlockCount());
+        }
+    }
+
+    private void releaseLastBlock() {
+        if (block != null) {
+            block = null;
+            getBuffers().releasePin(lastIndex);
+        }
+    }
+
+    private BufferTable getBuffers() {
+        if (buffers == null) {
+            buffers = column.getBuffers();
+        }
+        return buffers;
+    }
+
+    private MemorySegment getDirectory() {
+        if (directory == null) {
+            int index = column.getBlockCount();
+            long address = getBuffers().tryPin(index, true);
+            Extent extent = column.directoryExtent;
+            directory = NativeMemory.getSegment(
+                    address != 0 ? address : loadSlots(index, index + 1, extent, chooseRegion(false)), extent.size());
+        }
+        return directory;
+    }
+
+    private ColumnBlock pinBlock(int blockIndex) {
+        MemorySegment entries = getDirectory();
+        Extent extent = FileFormat.readBlockExtent(entries, blockIndex);
+        BlockHeader header = FileFormat.readBlockHeader(
+                entries, blockIndex, Math.min(BLOCK_ROW_COUNT, column.rowCount - (blockIndex << BLOCK_SHIFT)));
+        long address = getBuffers().tryPin(blockIndex, !isInLastRead(blockIndex));
+        if (address == 0) {
+            address = loadBlocks(blockIndex, extent);
+        }
+        lastIndex = blockIndex;
+        try {
+            return header.openBlock(NativeMemory.getSegment(address, extent.size()), column.dictionarySupplier);
+        } catch (RuntimeException | Error e) {
+            getBuffers().releasePin(blockIndex);
+            throw e;
+        }
+    }
+
+    private boolean isInLastRead(int blockIndex) {
+        return blockIndex >= loadedStartIndex && blockIndex < loadedEndIndex;
+    }
+
+    /** A scan needs the following blocks next, and a lookup does not. */
+    private long loadBlocks(int blockIndex, Extent extent) {
+        if (isInLastRead(blockIndex)) {
+            // The pool is too small for the reads of all running scans.
+            readBytes /= 2;
+        }
+        boolean isSequential = blockIndex == lastIndex + 1;
+        long maxEndOffset = extent.offset() + (isSequential ? Math.min(readBytes, pool.getMaxPooledBytes()) : 0);
+        int endIndex = blockIndex + 1;
+        while (endIndex < column.getBlockCount()
+                && isAbsent(endIndex)
+                && getExtent(endIndex).getEndOffset() <= maxEndOffset) {
+            endIndex++;
+        }
+        loadedStartIndex = blockIndex;
+        loadedEndIndex = endIndex;
+        return loadSlots(blockIndex, endIndex, extent, chooseRegion(isSequential));
+    }
+
+    private BufferPool.Region chooseRegion(boolean isSequential) {
+        boolean isTransient = IoClass.getCurrent() == IoClass.MAINTENANCE
+                || (isSequential
+                        && pool.isEvicting(BufferPool.Region.COLUMNS)
+                        && ThreadLocalRandom.current().nextInt(ADMISSION_INTERVAL) != 0);
+        return isTransient ? BufferPool.Region.TRANSIENT : BufferPool.Region.COLUMNS;
+    }
+
+    /** Reads consecutive slots, of which the first has {@code extent}. Pins that one, and returns its address. */
+    private long loadSlots(int index, int endIndex, Extent extent, BufferPool.Region region) {
+        long endOffset = getExtent(endIndex - 1).getEndOffset();
+        // A thread that waits for the disk holds no memory of the pool.
+        column.file.loadRange(extent.offset(), endOffset);
+        try (BufferAllocation allocation = pool.allocateBytes(region, endOffset - extent.offset())) {
+            MemorySegment memory = allocation.getMemory();
+            MemorySegment first = memory.asSlice(0, extent.size());
+            if (!column.file.tryRead(
+                    extent.offset(), memory, () -> CheckedFile.computeChecksum(first) == extent.checksum())) {
+                throw column.file.createChecksumError(
+                        extent.offset(), extent.size(), extent.checksum(), column.describeSlot(index));
+            }
+            for (int nextIndex = index + 1; nextIndex < endIndex; nextIndex++) {
+                Extent next = getExtent(nextIndex);
+                MemorySegment buffer = memory.asSlice(next.offset() - extent.offset(), next.size());
+                if (CheckedFile.computeChecksum(buffer) == next.checksum()) {
+                    allocation.publishBuffer(getBuffers(), nextIndex, buffer);
+                }
+            }
+            return allocation.publishAndPin(getBuffers(), index, first);
+        }
+    }
+
+    private Extent getExtent(int index) {
+        return index == column.getBlockCount()
+                ? column.directoryExtent
+                : FileFormat.readBlockExtent(getDirectory(), index);
+    }
+
+    private boolean isAbsent(int index) {
+        return BufferTable.getAddress(getBuffers().readSlot(index)) == 0;
+    }
+
+    /** Starts reading what a read of any value needs besides its block. */
+    public void requestMetadata() {
+        if (isAbsent(column.getBlockCount())) {
+            column.file.file().requestRange(column.getMetadataOffset(), column.directoryExtent.getEndOffset());
+        }
+    }
+
+    /** Starts reading a block. */
+    public void requestBlock(int blockIndex) {
+        if (isAbsent(blockIndex)) {
+            column.file
+                    .file()
+                    .requestRange(
+                            getExtent(blockIndex).offset(),
+                            getExtent(blockIndex).getEndOffset());
+        }
+    }
+
+    /** Brings the whole column into the page cache, in large requests. */
+    public void loadColumn() {
+        column.file.loadRange(column.startOffset, column.directoryExtent.getEndOffset());
+    }
+
+    /** Overwrites {@code target}, which has the file's bytes from {@code position}, with the parts that are in the pool. */
+    void copyPooledBytes(long position, MemorySegment target) {
+        if (position >= column.directoryExtent.getEndOffset() || position + target.byteSize() <= column.startOffset) {
+            return;
+        }
+        for (int index = 0; index <= column.getBlockCount(); index++) {
+            Extent extent = getExtent(index);
+            long address = getBuffers().tryPin(index, false);
+            if (address != 0) {
+                DataFile.copyOverlap(
+                        NativeMemory.getSegment(address, extent.size()), extent.offset(), target, position);
+                getBuffers().releasePin(index);
+            }
+        }
+    }
+}

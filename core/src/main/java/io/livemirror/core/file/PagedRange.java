@@ -1,0 +1,159 @@
+package io.livemirror.core.file;
+
+import io.livemirror.core.buffer.BufferAllocation;
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.buffer.BufferTable;
+import io.livemirror.core.memory.NativeMemory;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A range of a file that has one checksum, and is read a few bytes at a time through pages in the pool. Opening it
+ * verifies the whole range and computes a checksum for each page, against which every later load is verified. Thread-safe.
+ */
+public final class PagedRange {
+    public static final int PAGE_BYTES = NativeMemory.OS_PAGE_BYTES;
+
+    private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_BYTES);
+    private static final int PRELOAD_BYTES = 64 << 10;
+    private static final int MAX_PRELOAD_DIVISOR = 8;
+    /** Readable memory that stands for an absent page. */
+    private static final long PLACEHOLDER_ADDRESS =
+            Arena.global().allocate(PAGE_BYTES).address();
+
+    private final CheckedFile file;
+    private final BufferPool pool;
+    private final long position;
+    private final long byteSize;
+    private final int[] pageChecksums;
+    private final BufferTable pages;
+
+    public PagedRange(
+            CheckedFile file, BufferPool pool, long position, long byteSize, int checksum, String description) {
+        this.file = file;
+        this.pool = pool;
+        this.position = position;
+        this.byteSize = byteSize;
+        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(byteSize, PAGE_BYTES))];
+        file.verifyRange(position, byteSize, checksum, description, (offset, chunk) -> {
+            for (long start = 0; start < chunk.byteSize(); start += PAGE_BYTES) {
+                checksums[getPageIndex(offset + start)] = CheckedFile.computeChecksum(slicePage(chunk, start));
+            }
+        });
+        pageChecksums = checksums;
+        pages = new BufferTable(checksums.length);
+    }
+
+    private static int getPageIndex(long offset) {
+        return (int) (offset >>> PAGE_SHIFT);
+    }
+
+    private static MemorySegment slicePage(MemorySegment memory, long start) {
+        return memory.asSlice(start, Math.min(PAGE_BYTES, memory.byteSize() - start));
+    }
+
+    public long getByteSize() {
+        return byteSize;
+    }
+
+    /** Reads the 8 bytes at {@code offset}, which need not be aligned. It may wait for the disk. */
+    public long readLong(long offset) {
+        int pageIndex = getPageIndex(offset);
+        int pageOffset = (int) offset & (PAGE_BYTES - 1);
+        long slot = pages.readSlot(pageIndex);
+        long address = BufferTable.getAddress(slot);
+        if (address != 0 && pageOffset <= PAGE_BYTES - Long.BYTES) {
+            long value = NativeMemory.getLong(address + pageOffset);
+            if (pages.isUnchanged(pageIndex, slot)) {
+                return value;
+            }
+        }
+        return readPinnedLong(offset);
+    }
+
+    private long readPinnedLong(long offset) {
+        int pageIndex = getPageIndex(offset);
+        int pageOffset = (int) offset & (PAGE_BYTES - 1);
+        if (pageOffset > PAGE_BYTES - Long.BYTES) {
+            long alignedOffset = offset & -Long.BYTES;
+            int shift = (int) (offset - alignedOffset) * Byte.SIZE;
+            return readPinnedLong(alignedOffset) >>> shift
+                    | readPinnedLong(alignedOffset + Long.BYTES) << (Long.SIZE - shift);
+        }
+        long address = pages.tryPin(pageIndex, false);
+        if (address == 0) {
+            long start = offset - pageOffset;
+            long byteCount = Math.min(PAGE_BYTES, byteSize - start);
+            file.loadRange(position + start, position + start + byteCount);
+            try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, byteCount)) {
+                readLoadedPages(start, allocation.getMemory());
+                address = allocation.publishAndPin(pages, pageIndex, allocation.getMemory());
+            }
+        }
+        long value = NativeMemory.getLong(address + pageOffset);
+        pages.releasePin(pageIndex);
+        return value;
+    }
+
+    /**
+     * Records a use of the page at {@code offset}, and returns an address whose load brings that offset into the
+     * processor's cache. The address is always readable, but the value at it is meaningless.
+     */
+    public long getTouchAddress(long offset) {
+        long address = pages.markReferenced(getPageIndex(offset));
+        return (address == 0 ? PLACEHOLDER_ADDRESS : address) + (offset & (PAGE_BYTES - Long.BYTES));
+    }
+
+    /** Starts reading the page at {@code offset}, unless it is in the pool. Returns whether it is not. */
+    public boolean requestPage(long offset) {
+        if (pages.markReferenced(getPageIndex(offset)) != 0) {
+            return false;
+        }
+        long start = offset & -PAGE_BYTES;
+        file.file().requestRange(position + start, position + Math.min(byteSize, start + PAGE_BYTES));
+        return true;
+    }
+
+    /** Reads whole pages from {@code offset} to native memory, without using the pool. */
+    public void readPages(long offset, MemorySegment target) {
+        file.loadRange(position + offset, position + offset + target.byteSize());
+        readLoadedPages(offset, target);
+    }
+
+    private void readLoadedPages(long offset, MemorySegment target) {
+        if (!file.tryRead(position + offset, target, () -> hasValidPages(offset, target))) {
+            throw file.createCorruptionError("the %d bytes at offset=%d have changed since it was opened"
+                    .formatted(target.byteSize(), position + offset));
+        }
+    }
+
+    private boolean hasValidPages(long offset, MemorySegment content) {
+        for (long start = 0; start < content.byteSize(); start += PAGE_BYTES) {
+            if (CheckedFile.computeChecksum(slicePage(content, start)) != pageChecksums[getPageIndex(offset + start)]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Loads the pages while the pool has room, so that replay does not have to. */
+    public void preloadPages() {
+        long stepBytes = Math.min(PRELOAD_BYTES, pool.getMaxPooledBytes());
+        long end = byteSize <= pool.getCapacityBytes() / MAX_PRELOAD_DIVISOR ? byteSize : 0;
+        for (long offset = 0; offset < end && !pool.isEvicting(BufferPool.Region.INDEX); offset += stepBytes) {
+            try (BufferAllocation allocation =
+                    pool.allocateBytes(BufferPool.Region.INDEX, Math.min(stepBytes, end - offset))) {
+                MemorySegment memory = allocation.getMemory();
+                readLoadedPages(offset, memory);
+                for (long start = 0; start < memory.byteSize(); start += PAGE_BYTES) {
+                    allocation.publishBuffer(pages, getPageIndex(offset + start), slicePage(memory, start));
+                }
+            }
+        }
+    }
+
+    /** Lets the pool reuse the pages' memory. The owner closes the file. */
+    public void releasePages() {
+        pages.markClosed();
+    }
+}

@@ -1,0 +1,40 @@
+package io.livemirror.core.io;
+
+import java.io.IOException;
+
+/** On whose behalf a thread reads, from the most urgent on. */
+public enum IoClass {
+    REPLAY,
+    FRESH_QUERY,
+    MAINTENANCE,
+    SCAN;
+
+    private static final ScopedValue<IoClass> CURRENT = ScopedValue.newInstance();
+
+    /** A thread whose class changes with its task. */
+    public interface Provider {
+        IoClass getIoClass();
+    }
+
+    public interface Action {
+        void run() throws IOException;
+    }
+
+    /** Returns the class of the calling thread, which is {@link #REPLAY} unless it has stated another. */
+    public static IoClass getCurrent() {
+        return CURRENT.isBound()
+                ? CURRENT.get()
+                : Thread.currentThread() instanceof Provider provider ? provider.getIoClass() : REPLAY;
+    }
+
+    public void runAction(Action action) throws IOException {
+        callAction(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    public <T> T callAction(ScopedValue.CallableOp<T, IOException> action) throws IOException {
+        return ScopedValue.where(CURRENT, this).call(action);
+    }
+}

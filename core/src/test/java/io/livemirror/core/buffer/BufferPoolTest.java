@@ -1,0 +1,135 @@
+package io.livemirror.core.buffer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.PagedRange;
+import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.memory.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BufferPoolTest {
+    private static final int POOL_BYTES = 4 << 20;
+    private static final int SLOT_COUNT = 2_000;
+
+    private final AtomicLong capacityBytes = new AtomicLong(POOL_BYTES);
+    private final BufferPool pool = new BufferPool(POOL_BYTES, capacityBytes::get);
+
+    @Test
+    void concurrentReadersSeeExactBytesWhileBuffersAreMovedAndEvicted() {
+        byte[] content = new byte[2 * POOL_BYTES];
+        new Random(1).nextBytes(content);
+        PagedRange range = openRange(content);
+        BufferTable table = new BufferTable(SLOT_COUNT);
+        List<CompletableFuture<Void>> readers = IntStream.range(0, 6)
+                .mapToObj(seed -> CompletableFuture.runAsync(
+                        () -> {
+                            Random random = new Random(seed);
+                            for (int step = 0; step < 5_000; step++) {
+                                // Some buffers are hot, so that sweeps move them.
+                                int index = random.nextInt(random.nextBoolean() ? 50 : SLOT_COUNT);
+                                MemorySegment buffer = pinBuffer(
+                                        table,
+                                        index,
+                                        seed == 0 ? BufferPool.Region.TRANSIENT : BufferPool.Region.COLUMNS);
+                                for (int readCount = 0; readCount < 20; readCount++) {
+                                    int offset = random.nextInt(readCount == 0 ? content.length - Long.BYTES : 100_000);
+                                    assertThat(range.readLong(offset)).isEqualTo(ByteArrays.getLong(content, offset));
+                                }
+                                assertThat(buffer.mismatch(createContent(index)))
+                                        .isEqualTo(-1);
+                                table.releasePin(index);
+                            }
+                        },
+                        task -> new Thread(task).start()))
+                .toList();
+        readers.forEach(CompletableFuture::join);
+        assertThat(pool.getLoadedBytes()).isGreaterThan(10L * POOL_BYTES);
+        assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(POOL_BYTES);
+    }
+
+    @Test
+    void indexDisplacesColumnsAndScansDoNotEvictIt() {
+        BufferTable table = new BufferTable(SLOT_COUNT);
+        scanBuffers(table, SLOT_COUNT, BufferPool.Region.COLUMNS);
+        PagedRange range = openRange(new byte[POOL_BYTES / 2]);
+        LongStream.range(0, range.getByteSize() / PagedRange.PAGE_BYTES)
+                .forEach(page -> range.readLong(page * PagedRange.PAGE_BYTES));
+
+        scanBuffers(table, SLOT_COUNT, BufferPool.Region.COLUMNS);
+        scanBuffers(table, SLOT_COUNT, BufferPool.Region.TRANSIENT);
+
+        assertThat(LongStream.range(0, range.getByteSize() / PagedRange.PAGE_BYTES))
+                .noneMatch(page -> range.requestPage(page * PagedRange.PAGE_BYTES));
+    }
+
+    @Test
+    void reusesTheMemoryOfClosedFilesAndShrinksWithItsCapacity() {
+        for (int round = 0; round < 1_000; round++) {
+            PagedRange range = openRange(new byte[40_000]);
+            range.preloadPages();
+            range.releasePages();
+        }
+        assertThat(pool.getUsedBytes()).isBetween(1L, POOL_BYTES / 8L);
+
+        scanBuffers(new BufferTable(SLOT_COUNT), SLOT_COUNT, BufferPool.Region.COLUMNS);
+        capacityBytes.set(POOL_BYTES / 4);
+        IntStream.range(0, 1_000).forEach(_ -> pool.releaseExcess());
+        assertThat(pool.getUsedBytes()).isBetween(POOL_BYTES / 8L, POOL_BYTES / 4L);
+    }
+
+    @Test
+    void pageThatChangesAfterItsRangeWasOpenedIsRefused() {
+        byte[] content = new byte[10_000];
+        PagedRange range = openRange(content);
+        content[5_000] = 1;
+        assertThat(range.readLong(0)).isZero();
+        assertThatThrownBy(() -> range.readLong(4_090)).isInstanceOf(UnreadableFileException.class);
+    }
+
+    private void scanBuffers(BufferTable table, int slotCount, BufferPool.Region region) {
+        for (int index = 0; index < slotCount; index++) {
+            pinBuffer(table, index, region);
+            table.releasePin(index);
+        }
+    }
+
+    private MemorySegment pinBuffer(BufferTable table, int index, BufferPool.Region region) {
+        MemorySegment content = createContent(index);
+        long address = table.tryPin(index, true);
+        if (address == 0) {
+            try (BufferAllocation allocation = pool.allocateBytes(region, content.byteSize())) {
+                address = allocation.publishAndPin(
+                        table, index, allocation.getMemory().copyFrom(content));
+            }
+        }
+        return NativeMemory.getSegment(address, content.byteSize());
+    }
+
+    /** One buffer in 40 is larger than a segment. */
+    private static MemorySegment createContent(int index) {
+        return MemorySegment.ofArray(new byte[index % 40 == 7 ? 50_000 : 1 + index * 997 % 8_000])
+                .fill((byte) (index % 255 + 1));
+    }
+
+    private PagedRange openRange(byte[] bytes) {
+        MemorySegment content = MemorySegment.ofArray(bytes);
+        return new PagedRange(
+                new CheckedFile(ReadableFile.wrapSegment(content), "file"),
+                pool,
+                0,
+                bytes.length,
+                CheckedFile.computeChecksum(content),
+                "range");
+    }
+}
