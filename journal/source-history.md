@@ -19,6 +19,9 @@ The fingerprint is 31 bits of the CRC-32C of the commit or heartbeat message, wh
 timestamp. It takes the low half of `SenderPosition.stateId`; the state's own checksum moved into its object. A position that
 0.2.0 saved has no fingerprint, so the first connection after the upgrade checks only the position and the timeline.
 
+Continuing on the connection that made the check saved one pass over the slot's WAL, but `PgbenchFaultTest` failed: the check
+had consumed Relation messages, which the server sends once. The stream therefore starts on a second connection.
+
 ## Synchronous replication
 
 With `synchronous_standby_names = '*'`, a commit waited for the mirror, which waited for that commit to become visible. The

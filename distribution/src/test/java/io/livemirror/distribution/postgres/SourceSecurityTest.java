@@ -70,11 +70,12 @@ class SourceSecurityTest extends MirrorTestBase {
         shard.execute("ALTER SYSTEM SET ssl_ca_file = 'ca.crt'", "SELECT pg_reload_conf()");
         waitUntil(
                 () -> assertThatThrownBy(() -> usesTls("sslmode=require")).hasMessageContaining("client certificate"));
-        assertThat(usesTls("sslmode=require&sslcert=%s&sslkey=%s"
-                        .formatted(trusted.resolve("node.crt"), trusted.resolve("node.key"))))
-                .isTrue();
+        String clientCertificate =
+                "sslcert=%s&sslkey=%s".formatted(trusted.resolve("node.crt"), trusted.resolve("node.key"));
+        assertThat(usesTls("sslmode=require&" + clientCertificate)).isTrue();
 
-        ProcessBuilder check = Commands.prepareLivemirror("source", "check", shard.formatUrl() + "?sslrootcert=system");
+        ProcessBuilder check = Commands.prepareLivemirror(
+                "source", "check", shard.formatUrl() + "?sslrootcert=system&" + clientCertificate);
         check.environment().put("SSL_CERT_FILE", other.resolve("ca.crt").toString());
         assertThat(Commands.run(check, "").requireFailure()).contains("SSL error");
         check.environment().put("SSL_CERT_FILE", trusted.resolve("ca.crt").toString());
