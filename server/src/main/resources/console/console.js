@@ -1,9 +1,12 @@
 import { queryStatus } from "./api.js";
+import { createElement, updateChildren } from "./dom.js";
 import { initializeEditor } from "./editor.js";
 import { TABLE_PAGES, refreshTablePage } from "./pages.js";
-import { showSources } from "./sources.js";
+import { showSources, showUnknownSources } from "./sources.js";
+import { showWelcome } from "./welcome.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
+let lastRefresh = null;
 
 function getPageName() {
   const name = location.hash.slice(1);
@@ -17,12 +20,17 @@ function showPage() {
   refreshPage().catch(showError);
 }
 
-function showSummary(text, isHealthy) {
-  Object.assign(document.getElementById("summary"), { textContent: text, className: isHealthy ? "" : "unhealthy" });
+function showSummary(text, isHealthy, links = []) {
+  const summary = Object.assign(document.getElementById("summary"), { className: isHealthy ? "" : "unhealthy" });
+  updateChildren(summary, [createElement("span", text), ...links]);
 }
 
 function showError(error) {
-  showSummary(error.message, false);
+  document.body.classList.add("outdated");
+  const note = lastRefresh ? ` The figures below are old, from ${lastRefresh.time.toLocaleTimeString()}.` : "";
+  const links = (lastRefresh?.nodes ?? []).map((node) =>
+    Object.assign(createElement("a", `Node ${node.node_id}`), { href: `//${node.host.includes(":") ? `[${node.host}]` : node.host}:${node.http_port}/` }));
+  showSummary(error.message + note, false, links.filter((link) => link.origin !== location.origin));
 }
 
 async function refreshPage() {
@@ -32,16 +40,24 @@ async function refreshPage() {
 }
 
 async function refreshSummary() {
-  const [{ text, isHealthy }, downNodes] = await Promise.all([
-    queryStatus("SELECT * FROM system.sources ORDER BY name").then(showSources),
-    queryStatus("SELECT node_id FROM system.nodes WHERE state = 'down' ORDER BY node_id"),
-  ]);
+  const [sources, nodes] = await Promise.all([
+    queryStatus("SELECT * FROM system.sources ORDER BY name"),
+    queryStatus("SELECT * FROM system.nodes ORDER BY node_id"),
+  ]).catch((error) => {
+    showUnknownSources();
+    throw error;
+  });
+  const { text, isHealthy } = showSources(sources);
+  const downNodes = nodes.filter((node) => node.state === "down");
+  lastRefresh = { time: new Date(), nodes };
+  document.body.classList.remove("outdated");
+  showWelcome(sources.length === 0, nodes.find((node) => node.state === "up"));
   const sentences = [text, ...downNodes.map((node) => `Node ${node.node_id} is down.`)];
   showSummary(sentences.join(" "), isHealthy && downNodes.length === 0);
 }
 
 async function refreshPeriodically() {
-  await Promise.all([refreshSummary(), refreshPage()]).catch(showError);
+  await refreshSummary().then(refreshPage).catch(showError);
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MILLIS);
 }
 

@@ -1,6 +1,7 @@
-import { queryStatus, runSql } from "./api.js";
+import { STATUS_APPLICATION_NAME, runSql } from "./api.js";
+import { createElement } from "./dom.js";
 import { formatCount, formatDuration, formatTimestamp } from "./format.js";
-import { createElement, createResultTable } from "./table.js";
+import { createResultTable } from "./table.js";
 
 // The suffix identifies this page's query in system.queries, so that it can be cancelled.
 const APPLICATION_NAME = `console ${crypto.getRandomValues(new Uint32Array(1))[0].toString(16)}`;
@@ -11,6 +12,7 @@ const output = document.getElementById("results");
 export function initializeEditor() {
   runButton.addEventListener("click", runEditorText);
   cancelButton.addEventListener("click", cancelQuery);
+  addEventListener("pagehide", () => cancelButton.click());
   document.getElementById("sql-text").addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
       runButton.click();
@@ -19,22 +21,24 @@ export function initializeEditor() {
 }
 
 async function runEditorText() {
-  const startMillis = performance.now();
+  const sql = document.getElementById("sql-text").value;
   setRunning(true);
   output.replaceChildren(createElement("p", "Running"));
   try {
-    const response = await runSql(document.getElementById("sql-text").value, APPLICATION_NAME);
-    const elapsedMillis = performance.now() - startMillis;
-    output.replaceChildren(...response.results.flatMap((result) => renderResult(result, response.finished_at_micros, elapsedMillis)));
+    output.replaceChildren(...renderResults(await runSql(sql, APPLICATION_NAME)));
   } catch (error) {
     showError(error);
+    if (error.body?.results) output.prepend(...renderResults(error.body));
+    if (error.body?.position) output.append(renderPosition(sql, error.body.position));
   } finally {
     setRunning(false);
   }
 }
 
 function cancelQuery() {
-  queryStatus(`SELECT pg_cancel_backend(process_id) FROM system.queries WHERE application_name = '${APPLICATION_NAME}'`).catch(showError);
+  const sql = `SELECT pg_cancel_backend(process_id) FROM system.queries WHERE application_name = '${APPLICATION_NAME}'`;
+  // With keepalive, the request outlives the page.
+  runSql(sql, STATUS_APPLICATION_NAME, { keepalive: true }).catch(showError);
 }
 
 function setRunning(isRunning) {
@@ -46,13 +50,27 @@ function showError(error) {
   output.replaceChildren(createElement("p", error.message, "error"));
 }
 
-function renderResult(result, finishedAtMicros, elapsedMillis) {
-  const facts = [result.truncated ? `First ${formatCount(result.rows.length)} rows` : result.command_tag, formatDuration(elapsedMillis)];
+/** position counts code points from 1. */
+function renderPosition(sql, position) {
+  const lines = [...sql].slice(0, position - 1).join("").split("\n");
+  const column = [...lines.at(-1)].length + 1;
+  const element = createElement("pre", `Line ${lines.length}, column ${column}: ${lines.at(-1)}`, "position");
+  element.append(createElement("mark", sql.split("\n")[lines.length - 1].slice(lines.at(-1).length)));
+  return element;
+}
+
+function renderResults(response) {
+  return response.results.flatMap((result) => renderResult(result, response.finished_at_micros));
+}
+
+function renderResult(result, finishedAtMicros) {
+  const outcome = result.truncated ? `First ${formatCount(result.rows.length)} rows` : result.command_tag;
+  const facts = [result.rolled_back ? `${outcome}, rolled back` : outcome, formatDuration(result.elapsed_micros / 1000)];
   const snapshotMicros = result.snapshot_timestamp_micros;
   if (snapshotMicros !== null) {
     const ageMillis = Math.max(0, finishedAtMicros - snapshotMicros) / 1000;
     facts.push(`snapshot ${formatTimestamp(snapshotMicros)}`, `${formatDuration(ageMillis)} old when the query finished`);
   }
-  const note = createElement("p", facts.join(" · "), "note");
-  return result.column_names.length === 0 ? [note] : [note, createResultTable(result)];
+  const notes = [createElement("p", facts.join(" · "), "note"), ...result.notices.map((notice) => createElement("p", notice, "notice"))];
+  return result.column_names.length === 0 ? notes : [...notes, createResultTable(result)];
 }

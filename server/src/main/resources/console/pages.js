@@ -1,6 +1,8 @@
 import { STATUS_APPLICATION_NAME, queryStatus } from "./api.js";
+import { createActionButton, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration } from "./format.js";
-import { createElement, createTable } from "./table.js";
+import { createColumnList, listRelations } from "./relations.js";
+import { createTable } from "./table.js";
 
 const createTextColumn = (title, name, className = "") => ({ title, className, getValue: (row) => row[name] ?? "" });
 const createNumberColumn = (title, name, format) => ({ title, className: "number", getValue: (row) => format(row[name]) });
@@ -8,7 +10,8 @@ const createNumberColumn = (title, name, format) => ({ title, className: "number
 /** The pages that show one query of the system tables. */
 export const TABLE_PAGES = {
   nodes: {
-    sql: "SELECT *, host || ':' || sql_port AS address FROM system.nodes ORDER BY node_id",
+    listRows: () => queryStatus("SELECT *, host || ':' || sql_port AS address FROM system.nodes ORDER BY node_id"),
+    getKey: (node) => node.node_id,
     isUnhealthy: (node) => node.state === "down",
     columns: [
       createTextColumn("Node", "node_id"),
@@ -26,15 +29,13 @@ export const TABLE_PAGES = {
     ],
   },
   tables: {
-    sql: `SELECT schema_name, table_name, sum(live_row_count) AS live_row_count, sum(dead_row_count) AS dead_row_count,
-            sum(file_count) AS file_count, sum(file_bytes) AS file_bytes, sum(rewrite_count) AS rewrite_count,
-            coalesce(string_agg(source_name || ': ' || state, ', ') FILTER (WHERE state <> 'ready'), 'ready') AS state
-          FROM system.tables GROUP BY schema_name, table_name ORDER BY schema_name, table_name`,
-    isUnhealthy: (table) => table.state !== "ready",
+    listRows: listRelations,
+    getKey: (table) => [table.schema_name, table.table_name],
+    isUnhealthy: (table) => table.problem,
     columns: [
       createTextColumn("Schema", "schema_name"),
-      createTextColumn("Table", "table_name"),
-      createTextColumn("State", "state", "wrapped"),
+      { title: "Table", getValue: createColumnList },
+      { title: "State", className: "wrapped", getValue: (table) => (table.is_view === "t" ? "view" : (table.problem ?? "ready")) },
       createNumberColumn("Live rows", "live_row_count", formatCount),
       createNumberColumn("Dead rows", "dead_row_count", formatCount),
       createNumberColumn("Files", "file_count", formatCount),
@@ -43,7 +44,8 @@ export const TABLE_PAGES = {
     ],
   },
   queries: {
-    sql: `SELECT * FROM system.queries WHERE application_name <> '${STATUS_APPLICATION_NAME}' ORDER BY elapsed_ms DESC`,
+    listRows: () => queryStatus(`SELECT * FROM system.queries WHERE application_name <> '${STATUS_APPLICATION_NAME}' ORDER BY elapsed_ms DESC`),
+    getKey: (query) => [query.process_id, query.started_at],
     columns: [
       createTextColumn("Process", "process_id"),
       createTextColumn("Node", "node_id"),
@@ -55,34 +57,38 @@ export const TABLE_PAGES = {
     ],
   },
   pins: {
-    sql: "SELECT * FROM system.pins ORDER BY age_ms DESC, node_id, source_name",
+    listRows: () => queryStatus(`
+      SELECT gateway_node_id, snapshot_id, process_id, usename, application_name, state, min(snapshot_timestamp) AS snapshot_timestamp,
+        max(age_ms) AS age_ms, sum(retained_bytes) AS retained_bytes
+      FROM system.pins LEFT JOIN pg_stat_activity ON pid = process_id GROUP BY 1, 2, 3, 4, 5, 6 ORDER BY age_ms DESC`),
+    getKey: (pin) => [pin.gateway_node_id, pin.snapshot_id],
     columns: [
       createTextColumn("Snapshot", "snapshot_timestamp"),
-      createTextColumn("Source", "source_name"),
-      createTextColumn("Node", "node_id"),
-      createTextColumn("Gateway", "gateway_node_id"),
+      { title: "Owner", className: "wrapped", getValue: describeOwner },
       createNumberColumn("Age", "age_ms", formatDuration),
       createNumberColumn("Retained", "retained_bytes", formatBytes),
+      { title: "", getValue: createTerminateButton },
     ],
   },
 };
 
 export async function refreshTablePage(pageName) {
-  const { sql, columns, isUnhealthy } = TABLE_PAGES[pageName];
-  const table = createTable(columns, await queryStatus(sql), isUnhealthy);
-  const section = document.querySelector(`[data-page=${pageName}]`);
-  // Replacing the table would lose a click or a text selection that is in progress.
-  const selection = getSelection();
-  if (!section.matches(":active") && (selection.isCollapsed || !section.contains(selection.anchorNode))) {
-    section.replaceChildren(table);
-  }
+  const page = TABLE_PAGES[pageName];
+  updateChildren(document.querySelector(`[data-page=${pageName}]`), [createTable(page.columns, await page.listRows(), page)]);
 }
 
 function createCancelButton(query) {
-  const button = createElement("button", "Cancel");
-  button.addEventListener("click", () => {
-    button.disabled = true;
-    queryStatus(`SELECT pg_cancel_backend(${Number(query.process_id)})`).catch((error) => alert(error.message));
-  });
-  return button;
+  return createActionButton("Cancel", () => queryStatus(`SELECT cancel_statement(${Number(query.process_id)}, '${query.started_at}')`));
+}
+
+function describeOwner(pin) {
+  if (pin.process_id === null) return `a session of node ${pin.gateway_node_id}`;
+  return [pin.usename, pin.application_name, `process ${pin.process_id}`, pin.state].filter(Boolean).join(", ");
+}
+
+function createTerminateButton(pin) {
+  if (pin.process_id === null) return "";
+  return createActionButton("End session", () => queryStatus(`
+    SELECT pg_terminate_backend(process_id) FROM (SELECT DISTINCT process_id FROM system.pins
+      WHERE process_id = ${Number(pin.process_id)} AND snapshot_id = ${BigInt(pin.snapshot_id)}) pins`));
 }

@@ -1,9 +1,13 @@
-const SAMPLE_COUNT = 120;
+const WINDOW_MILLIS = 120_000;
+/** Samples further apart are not joined, because nothing is known about the time between them. */
+const MAX_SAMPLE_INTERVAL_MILLIS = 3000;
 const LABEL_WIDTH = 52;
+const LABEL_HEIGHT = 22;
 const MARGIN = 8;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
+const TIME_FORMAT = new Intl.DateTimeFormat("en", { timeStyle: "medium", hourCycle: "h23" });
 
-/** A line plot of the latest samples, from zero to a round maximum. */
+/** A line plot of the last two minutes, from zero to a round maximum. */
 export class Plot {
   #canvas;
   #samples = [];
@@ -12,19 +16,25 @@ export class Plot {
     this.#canvas = canvas;
   }
 
+  /** A value of null is unknown, and leaves a gap. */
   addSample(value) {
-    this.#samples = [...this.#samples.slice(1 - SAMPLE_COUNT), value];
-    this.#draw();
+    const timeMillis = Date.now();
+    const previous = this.#samples.at(-1);
+    const startsLine = !previous || previous.value === null || timeMillis - previous.timeMillis > MAX_SAMPLE_INTERVAL_MILLIS;
+    this.#samples = [...this.#samples.filter((sample) => sample.timeMillis > timeMillis - WINDOW_MILLIS), { timeMillis, value, startsLine }];
+    this.#drawSamples(timeMillis);
   }
 
-  #draw() {
+  #drawSamples(endMillis) {
     const canvas = this.#canvas;
     const { clientWidth: width, clientHeight: height } = canvas;
     Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
     const context = canvas.getContext("2d");
     const style = getComputedStyle(canvas);
-    const maximum = roundUp(Math.max(1, ...this.#samples));
-    const computeY = (value) => height - MARGIN - (value / maximum) * (height - 2 * MARGIN);
+    const samples = this.#samples.filter((sample) => sample.value !== null);
+    const maximum = roundUp(Math.max(1, ...samples.map((sample) => sample.value)));
+    const computeX = (timeMillis) => width - ((endMillis - timeMillis) / WINDOW_MILLIS) * (width - LABEL_WIDTH);
+    const computeY = (value) => height - LABEL_HEIGHT - (value / maximum) * (height - LABEL_HEIGHT - MARGIN);
     context.scale(devicePixelRatio, devicePixelRatio);
     Object.assign(context, { font: "12px system-ui", textAlign: "right", textBaseline: "middle" });
     for (const value of [0, maximum / 2, maximum]) {
@@ -33,11 +43,19 @@ export class Plot {
       context.fillStyle = style.caretColor;
       context.fillText(COMPACT_FORMAT.format(value), LABEL_WIDTH - MARGIN, computeY(value));
     }
-    const step = (width - LABEL_WIDTH) / (SAMPLE_COUNT - 1);
+    ["right", "center", "left"].forEach((textAlign, index) => {
+      const timeMillis = endMillis - (index * WINDOW_MILLIS) / 2;
+      Object.assign(context, { textAlign }).fillText(TIME_FORMAT.format(timeMillis), computeX(timeMillis), height - MARGIN);
+    });
     context.beginPath();
-    this.#samples.forEach((value, index) => context.lineTo(width - (this.#samples.length - 1 - index) * step, computeY(value)));
+    for (const { timeMillis, value, startsLine } of samples) {
+      if (startsLine) context.moveTo(computeX(timeMillis) - 1, computeY(value));
+      context.lineTo(computeX(timeMillis), computeY(value));
+    }
     Object.assign(context, { strokeStyle: style.color, lineWidth: 2, lineJoin: "round" });
     context.stroke();
+    const hasGaps = this.#samples.at(-1).value === null || samples.slice(1).some((sample) => sample.startsLine);
+    canvas.ariaLabel = `Plot from ${TIME_FORMAT.format(endMillis - WINDOW_MILLIS)} to ${TIME_FORMAT.format(endMillis)}${hasGaps ? ", with gaps" : ""}`;
   }
 }
 

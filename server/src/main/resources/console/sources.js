@@ -1,3 +1,4 @@
+import { updateChildren } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 import { Plot } from "./plot.js";
 import { createTable } from "./table.js";
@@ -9,7 +10,7 @@ let previous = { timeMillis: 0, changeCounts: new Map() };
 
 const COLUMNS = [
   { title: "Source", getValue: (source) => source.name },
-  { title: "Lag", className: "number", getValue: (source) => formatDuration(source.lag_ms) },
+  { title: "Lag", className: "number", getValue: (source) => (source.watermark === null ? "unknown" : formatDuration(source.lag_ms)) },
   { title: "Status", className: "wrapped", getValue: (source) => source.problem ?? source.state },
   { title: "Changes/s", className: "number", getValue: (source) => formatCount(source.rate) },
   { title: "Saved sequence", className: "number", getValue: (source) => formatCount(source.saved_sequence) },
@@ -17,21 +18,28 @@ const COLUMNS = [
   { title: "Anomalies", className: "number", getValue: (source) => formatCount(source.anomaly_count) },
 ];
 
-/** Shows the rows of system.sources, problems and the slowest first, and returns the cluster's summary. */
+export function showUnknownSources() {
+  lagPlot.addSample(null);
+  ratePlot.addSample(null);
+}
+
+/** Shows the rows of system.sources, and returns the cluster's summary. The table starts with problems and the slowest first. */
 export function showSources(rows) {
   const timeMillis = performance.now();
   const sources = rows.map((row) => ({ ...row, problem: findProblem(row), rate: computeRate(row, timeMillis) }));
   sources.sort((left, right) => Boolean(right.problem) - Boolean(left.problem) || right.lag_ms - left.lag_ms);
-  const lagMillis = Math.max(0, ...sources.filter(holdsSnapshot).map((source) => Number(source.lag_ms)));
+  const lags = sources.filter(holdsSnapshot).map((source) => (source.watermark === null ? null : source.lag_ms));
+  const lagMillis = lags.length === 0 || lags.includes(null) ? null : Math.max(0, ...lags);
   const rate = sources.reduce((sum, source) => sum + source.rate, 0);
   lagPlot.addSample(lagMillis);
   if (previous.changeCounts.size > 0) {
     ratePlot.addSample(rate);
   }
   previous = { timeMillis, changeCounts: new Map(rows.map((row) => [row.name, row.change_count])) };
-  document.getElementById("lag-value").textContent = formatDuration(lagMillis);
+  document.getElementById("lag-value").textContent = formatDuration(lagMillis) || "unknown";
   document.getElementById("rate-value").textContent = formatCount(rate);
-  document.getElementById("sources-table").replaceChildren(createTable(COLUMNS, sources, (source) => source.problem));
+  const table = createTable(COLUMNS, sources, { isUnhealthy: (source) => source.problem, getKey: (source) => source.name });
+  updateChildren(document.getElementById("sources-table"), [table]);
   return summarizeSources(sources);
 }
 

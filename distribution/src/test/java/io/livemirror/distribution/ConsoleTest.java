@@ -10,7 +10,14 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestBrowser;
 import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.server.local.FreePorts;
+import io.livemirror.server.local.LocalCluster;
+import io.livemirror.server.local.LocalClusterOptions;
+import io.livemirror.server.security.SecurityDirectory;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
@@ -18,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 
@@ -76,7 +84,8 @@ class ConsoleTest {
     @Test
     void markupInNamesValuesAndErrorsStaysText() throws IOException {
         openPage(1, "#tables");
-        waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td")).contains(MARKUP));
+        waitUntil(() ->
+                assertThat(browser.listTexts("[data-page=tables] summary")).contains(MARKUP));
         assertNoInjectedElement();
 
         openPage(1, "#sql");
@@ -120,13 +129,8 @@ class ConsoleTest {
         openPage(2, "#queries");
         waitUntil(() -> assertThat(browser.listTexts("[data-page=queries] td")).contains(query));
         assertNoInjectedElement();
-        // A refresh can replace the button between the lookup and the click.
-        waitUntil(() -> {
-            if (!execution.isDone()) {
-                browser.findElement("[data-page=queries] button").click();
-            }
-            assertThat(execution).isDone();
-        });
+        browser.findElement("[data-page=queries] button").click();
+        waitUntil(() -> assertThat(execution).isDone());
         assertThatThrownBy(execution::get).hasMessageContaining("user request");
     }
 
@@ -137,13 +141,129 @@ class ConsoleTest {
                 .containsExactly("up", "up", "up"));
         cluster.getProcesses().stopNode(3);
         try {
-            waitUntil(() -> assertThat(browser.getText("#summary")).contains("This node does not answer"));
+            waitUntil(() -> assertThat(browser.getText("#summary"))
+                    .contains("This node does not answer", "figures below are old"));
+            assertThat(browser.listTexts("#summary a")).containsExactly("Node 1", "Node 2");
+            assertThat(browser.findElement("#lag-plot").getDomAttribute("aria-label"))
+                    .endsWith("with gaps");
             openPage(1, "#nodes");
             waitUntil(() -> assertThat(browser.getText("#summary")).contains("Node 3 is down"));
             waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] .unhealthy td:first-child"))
                     .containsExactly("3"));
         } finally {
             cluster.startStoppedNodes();
+        }
+    }
+
+    @Test
+    void editorShowsEachOutcomeNoticeAndErrorPosition() throws IOException {
+        openPage(1, "#sql");
+        runInEditor(
+                "CREATE VIEW kept AS SELECT 1 AS one; COMMIT; DROP TABLE IF EXISTS absent; BEGIN; CREATE TABLE lost (id int PRIMARY KEY)");
+        waitUntil(() -> assertThat(browser.getText("#results"))
+                .contains("CREATE VIEW ·", "CREATE TABLE, rolled back", "does not exist, skipping"));
+        runInEditor("DROP VIEW kept;\nSELECT absent");
+        waitUntil(() -> assertThat(browser.getText("#results"))
+                .contains("DROP VIEW, rolled back", "42703", "Line 2, column 8"));
+        openPage(1, "#tables");
+        waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] pre"))
+                .containsExactly("id bigint, primary key\n" + MARKUP + " text", "one integer"));
+    }
+
+    @Test
+    void wideResultIsShownInPages() throws IOException {
+        openPage(1, "#sql");
+        runInEditor("SELECT " + "t.*,".repeat(9) + "t.* FROM (SELECT " + "i,".repeat(9)
+                + "i FROM generate_series(1, 1000) i) t");
+        waitUntil(() -> assertThat(browser.listTexts("#results td")).hasSize(5000));
+        browser.findElement("#results option:last-child").click();
+        assertThat(browser.listTexts("#results td").getLast()).isEqualTo("1000");
+    }
+
+    @Test
+    void leavingThePageCancelsItsQuery() throws IOException {
+        openPage(1, "#sql");
+        runInEditor("SELECT pg_sleep(3599)");
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT query FROM system.queries"))
+                .contains("SELECT pg_sleep(3599)"));
+        browser.openPage("about:blank");
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT query FROM system.queries"))
+                .doesNotContain("SELECT pg_sleep(3599)"));
+    }
+
+    @Test
+    void cancellationOfAnEndedStatementSparesTheNextOne() throws Exception {
+        assertThat(cluster.queryRows("SELECT cancel_statement(pg_backend_pid(), '2020-01-01'), pg_sleep(0.05)"))
+                .containsExactly("f|");
+    }
+
+    @Test
+    void pinnedSnapshotIsOneRowThatCanBeEnded() throws Exception {
+        try (Connection connection = cluster.connect(2)) {
+            Sql.execute(
+                    connection,
+                    "SET application_name = 'forgotten'; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE \"%s\""
+                            .formatted(MARKUP));
+            openPage(1, "#pins");
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=pins] tbody tr"))
+                    .singleElement()
+                    .asString()
+                    .contains("forgotten", "idle in transaction"));
+            browser.findElement("[data-page=pins] button").click();
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=pins] td")).containsExactly("No rows"));
+            assertThat(connection.isValid(5)).isFalse();
+        }
+    }
+
+    @Test
+    void refreshKeepsFocusSelectionAndOpenRows() throws Exception {
+        openPage(1, "#tables");
+        waitUntil(() -> assertThat(browser.listTexts("summary")).contains(MARKUP));
+        browser.findElement("summary").click();
+        browser.evaluateScript("getSelection().selectAllChildren(document.querySelector('details pre'))");
+        cluster.execute("CREATE VIEW \"!first\" AS SELECT 1");
+        waitUntil(() ->
+                assertThat(browser.listTexts("summary")).startsWith(MARKUP).endsWith("!first"));
+        cluster.execute("DROP VIEW \"!first\"");
+        assertThat(browser.listTexts("details[open] summary:focus")).containsExactly(MARKUP);
+        assertThat(browser.evaluateScript("getSelection().toString()")).contains("primary key");
+    }
+
+    @Test
+    void statusTableFitsAPhone() throws IOException {
+        browser.setViewportWidth(375);
+        try {
+            openPage(1, "#nodes");
+            waitUntil(() ->
+                    assertThat(browser.listTexts("[data-page=nodes] tbody tr")).hasSize(3));
+            assertThat(
+                            browser.evaluateScript(
+                                    "[...document.querySelectorAll('td, nav a')].every((cell) => cell.getBoundingClientRect().right <= 375)"))
+                    .isEqualTo("true");
+        } finally {
+            browser.setViewportWidth(1280);
+        }
+    }
+
+    @Test
+    void emptyClusterWithTlsShowsHowToAddData(@TempDir Path directory) throws Exception {
+        LocalCluster secure = new LocalCluster(directory);
+        int basePort = FreePorts.findBasePort();
+        secure.start(new LocalClusterOptions(1, basePort, "1g").withTls(true).withStopsWithCaller());
+        try {
+            String password = new SecurityDirectory(directory.resolve("security")).readAdministratorPassword();
+            browser.openPage("https://livemirror:%s@127.0.0.1:%d/"
+                    .formatted(URLEncoder.encode(password, StandardCharsets.UTF_8), basePort + 2));
+            waitUntil(() -> assertThat(browser.getText("#welcome"))
+                    .contains("--port " + basePort, ":" + (basePort + 1) + " --ca-certificate"));
+            browser.findElement("nav a[href='#sql']").click();
+            runInEditor("CREATE SOURCE silent");
+            browser.findElement("nav a[href='#sources']").click();
+            waitUntil(() -> assertThat(browser.listTexts("#sources-table td")).startsWith("silent", "unknown"));
+            assertThat(browser.getText("#lag-value")).isEqualTo("unknown");
+            assertThat(browser.findElement("#welcome").isDisplayed()).isFalse();
+        } finally {
+            secure.kill();
         }
     }
 

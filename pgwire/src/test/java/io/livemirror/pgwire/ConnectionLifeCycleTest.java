@@ -174,7 +174,8 @@ class ConnectionLifeCycleTest extends ServerTestBase {
                         "livemirror",
                         Map.of(),
                         "SELECT * FROM generate_series(1, 1000000000000) i; VALUES (1), (NULL)",
-                        2);
+                        2)
+                .requireSuccess();
         assertThat(results).extracting(TextResult::truncated).containsExactly(true, false);
         assertThat(results)
                 .extracting(result -> result.rows().toString())

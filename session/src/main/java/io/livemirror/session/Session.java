@@ -46,6 +46,10 @@ public final class Session implements AutoCloseable {
         return state.activity;
     }
 
+    Transaction getTransaction() {
+        return transaction;
+    }
+
     public SessionObjects getObjects() {
         return state.objects;
     }

@@ -70,8 +70,14 @@ final class SessionRegistry implements LocalSessions {
         if (signal.terminatesSession()) {
             activity.terminateSession();
         }
-        activity.cancelStatement(
-                new LivemirrorException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
-        return SessionSignal.Result.DELIVERED;
+        // The activity's lock keeps the next statement from starting between the check and the cancellation.
+        synchronized (activity) {
+            if (signal.statementStartMicros() != null && signal.statementStartMicros() != activity.getStartMicros()) {
+                return SessionSignal.Result.NOT_FOUND;
+            }
+            activity.cancelStatement(
+                    new LivemirrorException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+            return SessionSignal.Result.DELIVERED;
+        }
     }
 }

@@ -16,7 +16,6 @@ import io.livemirror.system.SourceReadiness;
 import io.livemirror.system.SqlEnvironment;
 import io.livemirror.system.StatusExchange;
 import io.livemirror.system.SystemTables;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -113,19 +112,21 @@ public final class SqlService implements AutoCloseable {
      * Runs a script in a new session of an authenticated role, and returns one result per statement.
      *
      * @param maxRowCount the rows to keep of each result; its query stops there
-     * @throws LivemirrorException the error of the first statement that fails
      */
-    public List<TextResult> runScript(String roleName, Map<String, String> settings, String script, int maxRowCount) {
+    public ScriptOutcome runScript(String roleName, Map<String, String> settings, String script, int maxRowCount) {
         TextResultCollector collector = new TextResultCollector(maxRowCount);
         try (Session session = openSession(roleName, settings, "", collector, () -> {})) {
+            session.getTransaction().setDefinitionListener(collector);
             session.executeScript(script, maxRowCount + 1L);
+        } catch (LivemirrorException error) {
+            return new ScriptOutcome(collector.getResults(), error);
         }
-        return collector.getResults();
+        return new ScriptOutcome(collector.getResults(), null);
     }
 
     /** Cancels the statement of a session on any node, if {@code secretKey} is that session's. */
     public void cancelStatement(int processId, int secretKey) {
-        statusExchange.sendSignal(new SessionSignal(processId, secretKey, null, false));
+        statusExchange.sendSignal(new SessionSignal(processId, secretKey, null, false, null));
     }
 
     @Override

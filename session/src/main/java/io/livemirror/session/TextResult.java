@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param truncated whether the statement had more rows than the caller's limit
  * @param snapshotTimestampMicros null if the statement read no mirrored table
+ * @param rolledBack whether the statement changed a definition, and the change was not committed
  */
 public record TextResult(
         String commandTag,
@@ -16,4 +17,19 @@ public record TextResult(
         List<List<@Nullable String>> rows,
         boolean truncated,
         @Nullable Long snapshotTimestampMicros,
-        List<String> notices) {}
+        List<String> notices,
+        long elapsedMicros,
+        boolean rolledBack) {
+    TextResult markRolledBack() {
+        return new TextResult(
+                commandTag,
+                columnNames,
+                columnTypeNames,
+                rows,
+                truncated,
+                snapshotTimestampMicros,
+                notices,
+                elapsedMicros,
+                true);
+    }
+}

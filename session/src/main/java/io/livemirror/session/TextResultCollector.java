@@ -3,19 +3,24 @@ package io.livemirror.session;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.sql.relation.Relation.Column;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the results of a script in memory. */
-final class TextResultCollector implements ResultReceiver {
+final class TextResultCollector implements ResultReceiver, Transaction.DefinitionListener {
     private static final long MAX_RESULT_BYTES = 64 << 20;
     private static final int VALUE_OVERHEAD_BYTES = 48;
 
     private final int maxRowCount;
     private final List<TextResult> results = new ArrayList<>();
+    private final IdentityHashMap<CatalogChange, Integer> uncommittedResultIndexes = new IdentityHashMap<>();
+    private long startNanos = System.nanoTime();
     private List<Column> columns = List.of();
     private List<List<@Nullable String>> rows = new ArrayList<>();
     private List<String> notices = new ArrayList<>();
@@ -28,7 +33,21 @@ final class TextResultCollector implements ResultReceiver {
     }
 
     List<TextResult> getResults() {
-        return results;
+        return IntStream.range(0, results.size())
+                .mapToObj(index -> uncommittedResultIndexes.containsValue(index)
+                        ? results.get(index).markRolledBack()
+                        : results.get(index))
+                .toList();
+    }
+
+    @Override
+    public void onDefinitionAdded(CatalogChange change) {
+        uncommittedResultIndexes.put(change, results.size());
+    }
+
+    @Override
+    public void onDefinitionsCommitted(List<CatalogChange> changes) {
+        changes.forEach(uncommittedResultIndexes::remove);
     }
 
     @Override
@@ -88,7 +107,18 @@ final class TextResultCollector implements ResultReceiver {
         List<String> names = columns.stream().map(Column::name).toList();
         List<String> typeNames =
                 columns.stream().map(column -> column.type().formatName()).toList();
-        results.add(new TextResult(commandTag, names, typeNames, rows, isTruncated, snapshotMicros, notices));
+        long endNanos = System.nanoTime();
+        results.add(new TextResult(
+                commandTag,
+                names,
+                typeNames,
+                rows,
+                isTruncated,
+                snapshotMicros,
+                notices,
+                (endNanos - startNanos) / 1000,
+                false));
+        startNanos = endNanos;
         columns = List.of();
         rows = new ArrayList<>();
         notices = new ArrayList<>();

@@ -29,6 +29,13 @@ final class Transaction {
         FAILED
     }
 
+    /** Learns which DDL statements take effect. */
+    interface DefinitionListener {
+        default void onDefinitionAdded(CatalogChange change) {}
+
+        default void onDefinitionsCommitted(List<CatalogChange> changes) {}
+    }
+
     private record Savepoint(
             String name,
             SessionSettings.State settings,
@@ -42,6 +49,7 @@ final class Transaction {
     /** The first element is the start of the transaction, and has the empty name. */
     private final List<Savepoint> savepoints = new ArrayList<>();
 
+    private DefinitionListener listener = new DefinitionListener() {};
     private Status status = Status.NONE;
     private long startMicros;
     private String isolationLevel = "";
@@ -60,6 +68,10 @@ final class Transaction {
         this.settings = settings;
         this.objects = objects;
         this.warnings = warnings;
+    }
+
+    void setDefinitionListener(DefinitionListener newListener) {
+        listener = newListener;
     }
 
     Status getStatus() {
@@ -158,6 +170,7 @@ final class Transaction {
         PendingDefinitions previous =
                 definitions != null ? definitions : PendingDefinitions.createEmpty(getNewestCatalog());
         definitions = previous.addChange(change, notices);
+        listener.onDefinitionAdded(change);
     }
 
     /** Stores the transaction's DDL as one catalog version. */
@@ -166,6 +179,7 @@ final class Transaction {
         definitions = null;
         if (committed != null) {
             committed.commit(service, message -> warnings.accept(SqlState.WARNING, message));
+            listener.onDefinitionsCommitted(committed.changes());
         }
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.util.HashMap;
 import java.util.Map;
 
 /** A complete response. */
@@ -27,17 +28,23 @@ record HttpResponse(int status, String contentType, byte[] body) {
     }
 
     static HttpResponse fromException(LivemirrorException error) {
+        return fromException(error, Map.of());
+    }
+
+    static HttpResponse fromException(LivemirrorException error, Map<String, Object> otherFields) {
         int status = switch (error.getSqlState()) {
             case INVALID_PASSWORD -> HttpURLConnection.HTTP_UNAUTHORIZED;
             case INSUFFICIENT_PRIVILEGE -> HttpURLConnection.HTTP_FORBIDDEN;
             default -> HttpURLConnection.HTTP_BAD_REQUEST;
         };
-        return createJson(
-                status,
-                Map.of(
-                        "error",
-                        error.getMessage(),
-                        "sql_state",
-                        error.getSqlState().getCode()));
+        Map<String, Object> fields = new HashMap<>(otherFields);
+        fields.putAll(Map.of(
+                "error",
+                error.getMessage(),
+                "sql_state",
+                error.getSqlState().getCode(),
+                "position",
+                error.getPosition()));
+        return createJson(status, fields);
     }
 }

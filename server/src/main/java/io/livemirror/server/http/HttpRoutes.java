@@ -15,12 +15,12 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
 import io.livemirror.server.cli.ErrorMessages;
 import io.livemirror.server.security.Authenticator;
+import io.livemirror.session.ScriptOutcome;
 import io.livemirror.session.SqlService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,18 +36,8 @@ public record HttpRoutes(
     private static final int MAX_ROW_COUNT = 1000;
 
     static final String ADMINISTRATION_PREFIX = "/api/admin/";
-    private static final String JAVASCRIPT = "text/javascript";
-    private static final Map<String, String> CONSOLE_FILE_TYPES = Map.of(
-            "/index.html", "text/html",
-            "/console.css", "text/css",
-            "/api.js", JAVASCRIPT,
-            "/console.js", JAVASCRIPT,
-            "/editor.js", JAVASCRIPT,
-            "/format.js", JAVASCRIPT,
-            "/pages.js", JAVASCRIPT,
-            "/plot.js", JAVASCRIPT,
-            "/sources.js", JAVASCRIPT,
-            "/table.js", JAVASCRIPT);
+    private static final Map<String, String> CONSOLE_FILE_TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
 
     HttpResponse respond(String method, String path, @Nullable String authorization, byte[] body, String clientAddress)
             throws IOException {
@@ -76,16 +66,13 @@ public record HttpRoutes(
         if (path.equals("/api/query")) {
             Map<String, String> settings =
                     Map.of("application_name", request.path("application_name").asText("http"));
-            return HttpResponse.createJson(
-                    HTTP_OK,
-                    Map.of(
-                            "results",
-                                    sql.runScript(
-                                            role.name(),
-                                            settings,
-                                            request.path("sql").asText(),
-                                            MAX_ROW_COUNT),
-                            "finished_at_micros", Clock.SYSTEM.getWallMicros()));
+            ScriptOutcome outcome =
+                    sql.runScript(role.name(), settings, request.path("sql").asText(), MAX_ROW_COUNT);
+            Map<String, Object> fields =
+                    Map.of("results", outcome.results(), "finished_at_micros", Clock.SYSTEM.getWallMicros());
+            return outcome.error() == null
+                    ? HttpResponse.createJson(HTTP_OK, fields)
+                    : HttpResponse.fromException(outcome.error(), fields);
         }
         if (!path.startsWith(ADMINISTRATION_PREFIX)) {
             return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
@@ -129,12 +116,11 @@ public record HttpRoutes(
     }
 
     private static HttpResponse readConsoleFile(String path) throws IOException {
-        String type = CONSOLE_FILE_TYPES.get(path);
-        if (type == null) {
-            return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
-        }
-        try (InputStream file = Objects.requireNonNull(HttpRoutes.class.getResourceAsStream("/console" + path))) {
-            return new HttpResponse(HTTP_OK, type + "; charset=utf-8", file.readAllBytes());
+        String type = CONSOLE_FILE_TYPES.get(path.replaceFirst("^/[a-z]+\\.", ""));
+        try (InputStream file = type == null ? null : HttpRoutes.class.getResourceAsStream("/console" + path)) {
+            return file == null
+                    ? HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist")
+                    : new HttpResponse(HTTP_OK, type + "; charset=utf-8", file.readAllBytes());
         }
     }
 }

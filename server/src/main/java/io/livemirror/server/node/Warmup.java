@@ -73,7 +73,8 @@ final class Warmup {
             catalog.roles().values().stream()
                     .filter(RoleDefinition::canLogin)
                     .max(Comparator.comparing(RoleDefinition::administrator))
-                    .ifPresent(role -> sql.runScript(role.name(), SETTINGS, query, 1));
+                    .ifPresent(role ->
+                            sql.runScript(role.name(), SETTINGS, query, 1).requireSuccess());
             return true;
         } catch (LivemirrorException e) {
             LOGGER.info("A warm-up query ended early: {}", e.getMessage());

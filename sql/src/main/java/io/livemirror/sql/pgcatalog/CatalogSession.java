@@ -35,5 +35,5 @@ public interface CatalogSession {
     long estimateByteCount(RelationMetadata relation);
 
     /** Cancels the statement of a session on any node, or ends that session. Returns false if there is none. */
-    boolean signalSession(int processId, boolean terminatesSession);
+    boolean signalSession(int processId, boolean terminatesSession, @Nullable Long statementStartMicros);
 }

@@ -20,11 +20,17 @@ final class ControlFunctions {
         registry.addVolatileSessionFunction(
                 "pg_sleep(float8) text",
                 (context, arguments) -> arguments[0] instanceof Double seconds ? sleepSeconds(context, seconds) : null);
+        registry.addVolatileSessionFunction(
+                "cancel_statement(int4, timestamptz) bool",
+                (context, arguments) ->
+                        (arguments[0] instanceof Long processId && arguments[1] instanceof Long startMicros)
+                                ? signalSession(context, processId.intValue(), false, startMicros)
+                                : null);
         for (boolean terminatesSession : List.of(false, true)) {
             registry.addVolatileSessionFunction(
                     (terminatesSession ? "pg_terminate_backend" : "pg_cancel_backend") + "(int4) bool",
                     (context, arguments) -> arguments[0] instanceof Long processId
-                            ? signalSession(context, processId.intValue(), terminatesSession)
+                            ? signalSession(context, processId.intValue(), terminatesSession, null)
                             : null);
         }
     }
@@ -37,10 +43,11 @@ final class ControlFunctions {
                 .changeSetting(name, (String) arguments[1], Objects.equals(arguments[2], true));
     }
 
-    private static boolean signalSession(EvaluationContext context, int processId, boolean terminatesSession) {
+    private static boolean signalSession(
+            EvaluationContext context, int processId, boolean terminatesSession, @Nullable Long statementStartMicros) {
         CatalogSession session = context.getService(CatalogSession.class);
         return context.getService(QueryTask.class)
-                .callBlocking(() -> session.signalSession(processId, terminatesSession));
+                .callBlocking(() -> session.signalSession(processId, terminatesSession, statementStartMicros));
     }
 
     /** Returns the text of PostgreSQL's void value. */

@@ -1,0 +1,40 @@
+// Every value reaches the page through textContent, so names and values can never become markup.
+
+export function createElement(tagName, text = "", className = "") {
+  return Object.assign(document.createElement(tagName), { textContent: text, className });
+}
+
+/** Creates a button that runs an asynchronous action once. */
+export function createActionButton(label, action) {
+  const button = createElement("button", label);
+  button.onclick = ({ currentTarget }) => {
+    currentTarget.disabled = true;
+    action().catch((error) => {
+      currentTarget.disabled = false;
+      alert(error.message);
+    });
+  };
+  return button;
+}
+
+/**
+ * Gives parent the content of children, but keeps the existing nodes, and with them the scroll position, focus and
+ * selection. An element with data-key keeps its index among its siblings, and new ones are appended.
+ */
+export function updateChildren(parent, children) {
+  const getKey = (node, index) => node.dataset?.key ?? `${index} ${node.nodeName}`;
+  const oldNodes = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
+  children.forEach((child, index) => {
+    const oldNode = oldNodes.get(getKey(child, index));
+    oldNodes.delete(getKey(child, index));
+    if (!oldNode) {
+      parent.append(child);
+    } else if (oldNode instanceof Element) {
+      oldNode.className = child.className;
+      updateChildren(oldNode, [...child.childNodes]);
+    } else if (oldNode.data !== child.data && (getSelection().isCollapsed || !getSelection().containsNode(oldNode, true))) {
+      oldNode.data = child.data;
+    }
+  });
+  oldNodes.forEach((node) => node.remove());
+}
