@@ -40,7 +40,8 @@ Keys of inheritance children can repeat, so such a table has a hidden key column
 | --- | --- |
 | A storage table per partition | Constant time, but each scan, checkpoint and index would follow the number of partitions. Not built. |
 | Copy a second version of the table, and switch | Serves the dropped rows for the length of a load. |
-| Query the mirror for the keys within the bound, and delete them | Chosen. The partition key is always part of the key. The watermark stands still meanwhile. |
+| Query the mirror for the keys within the bound, and delete them | Built first, since the partition key is always part of the key. As one transaction it held the watermark for 2.8 s for a million rows, on 4 busy cores. It remains for lists and children. |
+| Hide the range in the catalog, and delete its keys in small transactions | Chosen for ranges. The gateway adds the range to each scan's filter until the deletion is complete. |
 
 A reading can be ahead of the stream, so the deletion runs again when the stream reaches it. The same query copies a
 backfilled column into the one whose name it takes.
@@ -55,5 +56,7 @@ evaluates them, in one query for the changes up to the next heartbeat.
 - A table that was unlogged for a moment lost its binding, and with it the record that its shard had not renamed a column
   yet. The column then showed NULL for that shard.
 - An unlogged inheritance child was taken for a rotated partition, and its rows were removed without an error.
+- A shard that added a column after the others had renamed it got a column of its own, and each side showed NULL for the
+  other's values. Former names now match.
 - A name that a shard used only between two readings cannot be traced. Dropping `a`, adding `a` and renaming it to `b`
   looks like dropping `a` and adding `b`, and the checker accepts both.

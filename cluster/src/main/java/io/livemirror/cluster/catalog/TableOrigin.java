@@ -1,5 +1,6 @@
 package io.livemirror.cluster.catalog;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups each distinct binding once, because shards differ only during a migration
  * @param validFromMicros by source id, the oldest snapshot at which its rows agree with its binding, or {@link #UNSEEN}
  * @param awaitedSourceIds the sources that have not run the migration which gave another source this table
+ * @param formerNames the names that a source's table had before a rename
  * @param excludedColumnNames the sources' names of the columns that an operator has dropped
  * @param sourceColumnNames by column id, the name on the sources, which an operator's rename does not change
  * @param createdStaged whether a staged source created the table
@@ -24,13 +26,16 @@ public record TableOrigin(
         List<Group> groups,
         Map<Integer, Long> validFromMicros,
         Set<Integer> awaitedSourceIds,
+        Set<String> formerNames,
         Set<String> excludedColumnNames,
         Map<Integer, String> sourceColumnNames,
-        boolean createdStaged) {
+        boolean createdStaged,
+        List<RowMask> masks) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
-    public static final TableOrigin EMPTY = new TableOrigin(List.of(), Map.of(), Set.of(), Set.of(), Map.of(), false);
+    public static final TableOrigin EMPTY =
+            new TableOrigin(List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), false, List.of());
 
     /** The sources that have one binding. */
     public record Group(TableBinding binding, Set<Integer> sourceIds) {}
@@ -40,8 +45,10 @@ public record TableOrigin(
         public final SortedMap<Integer, TableBinding> bindings = new TreeMap<>();
         public final Map<Integer, Long> validFromMicros;
         public final Set<Integer> awaitedSourceIds;
+        public final Set<String> formerNames;
         public final Set<String> excludedColumnNames;
         public final Map<Integer, String> sourceColumnNames;
+        public final List<RowMask> masks;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -49,6 +56,7 @@ public record TableOrigin(
             origin.groups.forEach(group -> group.sourceIds.forEach(id -> bindings.put(id, group.binding)));
             validFromMicros = new HashMap<>(origin.validFromMicros);
             awaitedSourceIds = new HashSet<>(origin.awaitedSourceIds);
+            formerNames = new HashSet<>(origin.formerNames);
             excludedColumnNames = new HashSet<>(origin.excludedColumnNames);
             sourceColumnNames = new HashMap<>(origin.sourceColumnNames);
             createdStaged = origin.createdStaged;
@@ -56,10 +64,13 @@ public record TableOrigin(
             bindings.keySet().retainAll(sourceIds);
             validFromMicros.keySet().retainAll(sourceIds);
             awaitedSourceIds.retainAll(sourceIds);
+            masks = new ArrayList<>(origin.masks);
+            masks.removeIf(mask -> !sourceIds.contains(mask.sourceId()));
         }
 
         /** Makes queries fail until each PostgreSQL source has begun its load, or found that it lacks the table. */
         public void markUnseen(Catalog catalog) {
+            masks.clear();
             for (SourceDefinition source : catalog.sources().values()) {
                 if (source.postgres() != null && !source.finished()) {
                     validFromMicros.put(source.id(), UNSEEN);
@@ -79,9 +90,11 @@ public record TableOrigin(
                             .toList(),
                     Map.copyOf(validFromMicros),
                     Set.copyOf(awaitedSourceIds),
+                    Set.copyOf(formerNames),
                     Set.copyOf(excludedColumnNames),
                     Map.copyOf(sourceColumnNames),
-                    createdStaged);
+                    createdStaged,
+                    List.copyOf(masks));
         }
     }
 

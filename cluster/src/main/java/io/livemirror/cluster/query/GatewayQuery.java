@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -228,6 +229,9 @@ final class GatewayQuery {
                 request.isAggregateCacheEnabled(),
                 request.isAnalyzed());
         GatherExecution.Query query = null;
+        UnaryOperator<PlanNode> masker = snapshot == null
+                ? UnaryOperator.identity()
+                : new RowMasks(request.catalog().bindings(), snapshot, request.plan())::getMaskedNode;
         if (snapshot != null) {
             BindingChecker.checkScans(request, snapshot);
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
@@ -237,8 +241,12 @@ final class GatewayQuery {
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());
         PlanExecutor.executePlan(
-                request.plan(), runtime, new ClusterServices(request, query), () -> batch -> outputBatch(types, batch));
-        return runtime.counters();
+                masker.apply(request.plan()),
+                runtime,
+                new ClusterServices(request, query),
+                () -> batch -> outputBatch(types, batch));
+        PlanStatistics counters = runtime.counters();
+        return counters == null ? null : planned -> counters.getCounters(masker.apply(planned));
     }
 
     private void outputBatch(List<DataType> types, Batch batch) {

@@ -5,8 +5,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -20,6 +24,8 @@ final class ChangeSequence {
     private final Random random;
     final MigrationGenerator generator;
     private final List<String> scripts = new ArrayList<>();
+    private final Map<String, String> observedNames = new HashMap<>();
+    private final Set<List<String>> observedRenames = new HashSet<>();
     private final int[] nextScriptIndexes;
 
     ChangeSequence(long seed, int shardCount, SortedMap<String, String> sampleLiterals) {
@@ -62,6 +68,18 @@ final class ChangeSequence {
                 executeTransaction(shards, shardIndex, takeScript(shardIndex));
             }
         }
+    }
+
+    /** Records the name that an object has at a check, which the mirror has seen too. */
+    void observeName(String objectId, String name) {
+        String oldName = observedNames.put(objectId, name);
+        if (oldName != null) {
+            observedRenames.add(List.of(oldName, name));
+        }
+    }
+
+    boolean hasObservedRename(String oldName, String newName) {
+        return observedRenames.contains(List.of(oldName, newName));
     }
 
     private String takeScript(int shardIndex) {

@@ -40,6 +40,7 @@ final class MigrationGenerator {
     private final List<String> builtInTypes;
     private final Map<String, String> sampleLiterals;
     private final Structure structure;
+    private final boolean isPartitionedByList;
     private final SortedMap<String, String> columnTypes = new TreeMap<>();
     private final SortedSet<String> members = new TreeSet<>();
     private final Set<String> recreatedNames = new HashSet<>();
@@ -53,6 +54,7 @@ final class MigrationGenerator {
         this.sampleLiterals = sampleLiterals;
         builtInTypes = List.copyOf(sampleLiterals.keySet());
         structure = chooseItem(List.of(Structure.values()));
+        isPartitionedByList = random.nextInt(3) == 0;
     }
 
     /** Returns whether {@code name} is that of an object which took the name of another, possibly after a rename. */
@@ -68,7 +70,9 @@ final class MigrationGenerator {
                         defineColumn(),
                         defineColumn(),
                         defineColumn(),
-                        structure == Structure.PARTITIONED ? "(id, day)) PARTITION BY RANGE (day)" : "(id))"));
+                        structure == Structure.PARTITIONED
+                                ? "(id, day)) PARTITION BY " + (isPartitionedByList ? "LIST" : "RANGE") + " (day)"
+                                : "(id))"));
         for (int count = structure == Structure.PARTITIONED ? 6 : random.nextInt(2); count > 0; count--) {
             generateMemberAddition().forEach(script::add);
         }
@@ -269,8 +273,9 @@ final class MigrationGenerator {
                 .toList();
     }
 
-    private static String formatBound(String partition) {
-        return "FOR VALUES FROM (%1$s) TO (%1$s + 1)".formatted(getNumber(partition));
+    private String formatBound(String partition) {
+        return (isPartitionedByList ? "FOR VALUES IN (%s)" : "FOR VALUES FROM (%1$s) TO (%1$s + 1)")
+                .formatted(getNumber(partition));
     }
 
     private static String getNumber(String member) {

@@ -183,7 +183,7 @@ final class SequenceChecker {
                                 .toList());
             }
         }
-        if (looksNew(tables.keySet(), name)) {
+        if (looksNew("", tables.keySet(), name)) {
             candidates.add(List.of());
         }
         return candidates;
@@ -201,25 +201,35 @@ final class SequenceChecker {
                                 ? cast
                                 : ""))
                 .toList());
-        if (looksNew(shardColumns.keySet(), column)) {
+        if (looksNew(removeVersion(table), shardColumns.keySet(), column)) {
             String expression = Sql.queryRows(
                             mirror,
                             "SELECT column_default FROM information_schema.columns WHERE (table_schema, table_name, column_name) = ('%s', '%s', '%s') UNION ALL SELECT NULL ORDER BY 1"
                                     .formatted(sequence.schemaName, table, column))
                     .getFirst();
-            items.add(expression.equals("null") ? "NULL" : "(" + expression + ")::" + type);
+            String literal = expression.replaceFirst("'::[^']*$", "'");
+            items.add(
+                    literal.equals("null") || type.contains("differs between sources")
+                            ? literal
+                            : "(" + literal + ")::" + type);
         }
         return items;
     }
 
-    private boolean looksNew(Set<String> names, String name) {
+    /** Returns whether a shard with {@code names} may lack the object: the mirror cannot trace a name that it never saw. */
+    private boolean looksNew(String scope, Set<String> names, String name) {
         return !names.contains(name)
-                && (sequence.generator.isRecreated(name) || TEMPORARY_NAMES.containsAll(listVersions(names, name)));
+                && (sequence.generator.isRecreated(name)
+                        || names.stream().noneMatch(other -> sequence.hasObservedRename(scope + other, scope + name)));
+    }
+
+    private static String removeVersion(String name) {
+        return name.replaceAll("_\\d+", "") + "_";
     }
 
     /** Returns {@code name} if it is among {@code names}, and otherwise those that differ from it by a rename. */
     private static List<String> listVersions(Set<String> names, String name) {
-        String prefix = name.replaceAll("_\\d+", "") + "_";
+        String prefix = removeVersion(name);
         return names.contains(name)
                 ? List.of(name)
                 : names.stream()
@@ -230,12 +240,18 @@ final class SequenceChecker {
     private Map<String, Map<String, String>> readTables(Connection connection) throws SQLException {
         Map<String, Map<String, String>> tables = new TreeMap<>();
         String query = """
-            SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+            SELECT relname, attname, format_type(atttypid, atttypmod), c.oid, attnum
+                FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
             JOIN pg_namespace n ON n.oid = relnamespace
             WHERE nspname = '%s' AND relkind IN ('r', 'p') AND NOT relispartition AND attnum > 0 AND NOT attisdropped""".formatted(sequence.schemaName);
         for (String row : Sql.queryRows(connection, query)) {
-            String[] fields = row.split("\\|", 3);
+            String[] fields = row.split("\\|", 5);
             tables.computeIfAbsent(fields[0], _ -> new TreeMap<>()).put(fields[1], fields[2]);
+            if (shards.contains(connection)) {
+                String tableId = shards.indexOf(connection) + "/" + fields[3];
+                sequence.observeName(tableId, fields[0]);
+                sequence.observeName(tableId + "/" + fields[4], removeVersion(fields[0]) + fields[1]);
+            }
         }
         return tables;
     }

@@ -1,8 +1,11 @@
 package io.livemirror.distribution.postgres;
 
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +57,30 @@ class TableStructureTest extends TwoShardTestBase {
                 "DROP TABLE event_2; CREATE TABLE rest PARTITION OF event DEFAULT; INSERT INTO event VALUES ('2027-01-02', 1, 'again')")) {
             executeOnShards(script);
             assertAllEqualAfterLoad("TABLE event");
+        }
+    }
+
+    @Test
+    void largePartitionDisappearsAtOnceAndItsRangeCanBeUsedAgain() throws Exception {
+        mirrorShards(
+                CREATE_EVENTS
+                        + "CREATE TABLE rest PARTITION OF event DEFAULT; INSERT INTO event SELECT '2026-01-01', i, '' FROM generate_series(1, 100000) i");
+        String query = "SELECT count(*), sum(id) FROM event";
+        try (Connection earlier = cluster.connect(1)) {
+            Sql.execute(earlier, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            List<String> expectedEarlierRows = Sql.queryRows(earlier, query);
+            runWithoutLoads(() -> {
+                for (Shard source : shards) {
+                    source.execute("DROP TABLE event_1");
+                    assertAllEqualNow(query);
+                }
+                second.execute("INSERT INTO event VALUES ('2026-01-01', 99999, 'late')");
+                assertAllEqualNow(query);
+                waitUntil(() -> assertThat(cluster.queryRows("SELECT sum(live_row_count) FROM system.tables"))
+                        .containsExactly("401"));
+                assertAllEqualNow("TABLE event");
+            });
+            assertThat(Sql.queryRows(earlier, query)).isEqualTo(expectedEarlierRows);
         }
     }
 

@@ -63,6 +63,11 @@ public final class ChangeRow {
         return states[columnIndex] == OMITTED;
     }
 
+    /** Returns the value that {@link #setLong} has set. */
+    public long getLong(int columnIndex) {
+        return values[columnIndex];
+    }
+
     public void setNull(int columnIndex) {
         states[columnIndex] = NULL;
     }

@@ -65,6 +65,13 @@ public final class ChangeDecoder {
         }
     }
 
+    /** Returns the stored value of a key column in the row that a change writes or deletes. */
+    public long readKeyValue(byte type, ByteBuffer body, int columnId) {
+        TextTuple.readChange(type, body, oldTuple, newTuple);
+        converter.convertKey(type == 'D' ? oldTuple : newTuple, key);
+        return key.getLong(key.getSchema().findColumnIndex(columnId));
+    }
+
     private void setMemberKey(ChangeRow target) {
         if (memberColumnIndex >= 0) {
             target.setLong(memberColumnIndex, memberKey);

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.cluster.catalog.RowMask;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.TableMember;
@@ -8,6 +9,7 @@ import io.livemirror.definition.ddl.TypeWidening;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,7 @@ final class ChangeClassifier {
     private final PublishedTable current;
     private final MemberSizes sizes;
     private final SortedSet<String> purgeConditions = new TreeSet<>();
+    private final Map<RowMask.Range, String> removedRanges = new LinkedHashMap<>();
 
     ChangeClassifier(TableMapping mapping, PublishedTable current, MemberSizes sizes) {
         this.mapping = mapping;
@@ -43,6 +46,10 @@ final class ChangeClassifier {
         }
         if (!previous.membership().equals(current.membership()) || previous.rowFilterOid() != current.rowFilterOid()) {
             return "its publication changed";
+        }
+        if (previous.isPartitioned()
+                && previous.hierarchy().hasMemberKeys() != current.hierarchy().hasMemberKeys()) {
+            return "its key moved between the table and its partitions";
         }
         Map<String, String> versions = new HashMap<>(current.versions());
         if (!listKeyNumbers(previous).equals(listKeyNumbers(current))) {
@@ -93,6 +100,14 @@ final class ChangeClassifier {
         return purges;
     }
 
+    /** Like {@link #listPurges}. A new range is hidden from the snapshot {@code fromMicros} on. */
+    List<RemovedRange> listRemovedRanges(long fromMicros) {
+        List<RemovedRange> ranges = new ArrayList<>(mapping.removedRanges());
+        removedRanges.forEach((range, condition) ->
+                ranges.add(new RemovedRange(range, condition, sizes.lsn(), hasSuccessor(range), fromMicros)));
+        return ranges;
+    }
+
     private static Set<Integer> listKeyNumbers(PublishedTable table) {
         return table.listKeyColumns().stream().map(PublishedColumn::number).collect(Collectors.toSet());
     }
@@ -118,6 +133,15 @@ final class ChangeClassifier {
                         .keySet()
                         .containsAll(previous.fileNodes().keySet())) {
             return "an earlier release loaded it, and did not follow all changes to its partitions";
+        }
+        for (TableMember member : current.hierarchy().members().values()) {
+            if (previous.hierarchy()
+                            .members()
+                            .getOrDefault(member.oid(), member)
+                            .parentOid()
+                    != member.parentOid()) {
+                return "a partition or a child has moved to another parent";
+            }
         }
         for (long oid : previous.fileNodes().keySet()) {
             // The partitions hold a new column's value for older rows, so one that is gone can have had another.
@@ -148,11 +172,32 @@ final class ChangeClassifier {
     }
 
     private boolean addPurge(PublishedTable table, long oid) {
+        TableMember member = table.hierarchy().members().get(oid);
+        if (table.isPartitioned()
+                && !table.hierarchy().hasMemberKeys()
+                && member != null
+                && (int) member.parentOid() != table.oid()
+                && !current.hierarchy().members().containsKey(member.parentOid())) {
+            return addPurge(table, member.parentOid());
+        }
         String condition = MemberConditions.formatCondition(mapping, table, oid);
-        if (condition != null) {
+        RowMask.Range range = MemberConditions.findRange(mapping, table, oid);
+        if (condition != null && range != null) {
+            removedRanges.put(range, condition);
+        } else if (condition != null) {
             purgeConditions.add(condition);
         }
         return condition != null;
+    }
+
+    private boolean hasSuccessor(RowMask.Range removed) {
+        return current.hierarchy().members().values().stream()
+                .filter(member -> (int) member.parentOid() == current.oid()
+                        && !sizes.emptyOids().contains(member.oid()))
+                .anyMatch(member -> {
+                    RowMask.Range range = MemberConditions.findRange(mapping, current, member.oid());
+                    return range == null || range.canIntersect(removed);
+                });
     }
 
     /** Only a new partition, or one whose bound is unknown such as the default, can take over a range. */

@@ -49,6 +49,7 @@ final class ColumnMatcher {
         }
         listUnmatched().forEach(this::claimByName);
         listUnmatched().forEach(column -> claimColumn(column, getPreviousId(column)));
+        table.columns().forEach(this::followFormerName);
         listUnmatched().forEach(this::addColumn);
         return columnIds;
     }
@@ -117,6 +118,18 @@ final class ColumnMatcher {
         }
         if (columnIds.containsKey(column.number())) {
             mirrored.origin.excludedColumnNames.remove(column.name());
+        }
+    }
+
+    /** Handles a column that is new to this source, and that the other shards have already renamed. */
+    private void followFormerName(PublishedColumn column) {
+        int columnId = mirrored.findFormerColumnId(column.name());
+        if (getPreviousId(column) == 0
+                && mirrored.oldBinding.findColumn(columnId) == null
+                && !mirrored.oldBinding.releasedColumnIds().contains(columnId)
+                && !MirroredTable.listBoundColumns(peers, columnId).isEmpty()) {
+            claimColumn(column, columnId);
+            mirrored.releasedColumnIds.add(columnId);
         }
     }
 

@@ -1,9 +1,16 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.cluster.catalog.RowMask;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.TableMember;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class MemberConditions {
     private static final Pattern RANGE_BOUND =
             Pattern.compile("FOR VALUES FROM \\(((?:'[^']*+'|[^')])*+)\\) TO \\((.*)\\)", Pattern.DOTALL);
+
+    private static final Set<TypeKind> RANGE_KINDS = Set.of(
+            TypeKind.SMALLINT,
+            TypeKind.INTEGER,
+            TypeKind.BIGINT,
+            TypeKind.DATE,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ);
 
     private MemberConditions() {}
 
@@ -44,6 +59,35 @@ public final class MemberConditions {
             }
         }
         return condition.length() == 0 ? null : condition.toString();
+    }
+
+    /** Returns the values of the partition {@code oid} if it is a range of one integer or time column of the root. */
+    static RowMask.@Nullable Range findRange(TableMapping mapping, PublishedTable table, long oid) {
+        TableMember member = table.hierarchy().members().get(oid);
+        if (member == null
+                || member.bound() == null
+                || (int) member.parentOid() != table.oid()
+                || table.hierarchy().hasMemberKeys()) {
+            return null;
+        }
+        Matcher range = RANGE_BOUND.matcher(member.bound());
+        for (PublishedColumn column : table.listKeyColumns()) {
+            DataType type = column.type();
+            if (member.boundColumnNames().equals(List.of(column.name()))
+                    && RANGE_KINDS.contains(type.kind())
+                    && range.matches()
+                    && !range.group(2).equals("'-infinity'")) {
+                return new RowMask.Range(
+                        mapping.findFilledColumnId(column.number()),
+                        range.group(1).equals("MINVALUE") ? Long.MIN_VALUE : parseBound(type, range.group(1)),
+                        range.group(2).equals("MAXVALUE") ? Long.MAX_VALUE : parseBound(type, range.group(2)) - 1);
+            }
+        }
+        return null;
+    }
+
+    private static long parseBound(DataType type, String literal) {
+        return TextFormat.parseLong(type, literal.replace("'", ""), ZoneOffset.UTC);
     }
 
     private static String formatColumn(TableMapping mapping, PublishedColumn column) {

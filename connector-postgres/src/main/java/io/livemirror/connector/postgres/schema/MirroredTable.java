@@ -9,6 +9,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.ddl.TableEditor;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ final class MirroredTable {
     final TableOrigin.Builder origin;
     /** The binding of the reconciling source before this edit. */
     final TableBinding oldBinding;
+    /** The columns whose default is not the reconciling source's value, unless it fills them. */
+    final Set<Integer> releasedColumnIds = new HashSet<>();
 
     private final Catalog catalog;
     private final int sourceId;
@@ -35,6 +38,8 @@ final class MirroredTable {
         editor = TableEditor.alterTable(definition);
         origin = new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
         oldBinding = origin.bindings.getOrDefault(sourceId, TableBinding.NONE);
+        releasedColumnIds.addAll(oldBinding.releasedColumnIds());
+        oldBinding.columns().forEach(column -> releasedColumnIds.add(column.columnId()));
         origin.createdStaged &= isStaged(sourceId);
     }
 
@@ -88,6 +93,11 @@ final class MirroredTable {
                 .orElse(0);
     }
 
+    /** Returns the column that last had {@code name} before a rename, or 0. */
+    int findFormerColumnId(String name) {
+        return definition.formerColumnIds().getOrDefault(name, 0);
+    }
+
     /** Returns the column that tells the rows of the table's children apart, or 0. */
     int findMemberColumnId() {
         return editor.getColumns().stream()
@@ -127,7 +137,9 @@ final class MirroredTable {
                 String name = bound.getFirst().name();
                 String followedName = origin.sourceColumnNames.computeIfAbsent(columnId, _ -> name);
                 if (HiddenColumns.isHidden(column)
-                        || (isNewlyNamed(columnId) && !name.equals(followedName))
+                        || (isNewlyNamed(columnId)
+                                && !name.equals(followedName)
+                                && findFormerColumnId(name) != columnId)
                         || bound.stream().noneMatch(other -> other.name().equals(followedName))) {
                     hideColumn(column);
                     newNames.put(columnId, name);

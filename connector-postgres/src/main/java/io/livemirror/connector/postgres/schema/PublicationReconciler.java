@@ -103,6 +103,7 @@ public final class PublicationReconciler {
         tables.forEach(table -> claimTable(table, isRenamed(table) ? 0 : getPreviousTableId(table)));
         tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByName);
         tables.forEach(table -> claimTable(table, getPreviousTableId(table)));
+        tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByFormerName);
         // Renames come first, because they free names.
         tables.sort(Comparator.comparing(table -> !tableIdsByOid.containsKey(table.oid())));
         tables.forEach(table -> results.put(table.formatName(), reconcileTable(table)));
@@ -153,6 +154,17 @@ public final class PublicationReconciler {
         claimTable(table, namesakeId);
     }
 
+    /** Handles a table that is new to this source, and that the other shards have already renamed. */
+    private void claimByFormerName(PublishedTable table) {
+        if (!base.bindings().droppedTables().containsKey(table.formatName())) {
+            base.bindings().origins().forEach((tableId, origin) -> {
+                if (origin.formerNames().contains(table.formatName()) && origin.findBinding(input.sourceId) == null) {
+                    claimTable(table, tableId);
+                }
+            });
+        }
+    }
+
     private void claimTable(PublishedTable table, int tableId) {
         if (base.tables().containsKey(tableId)
                 && !tableIdsByOid.containsKey(table.oid())
@@ -197,7 +209,7 @@ public final class PublicationReconciler {
                 && old.bindings().getOrigin(tableId).equals(base.bindings().getOrigin(tableId));
     }
 
-    /** A table that an operator has dropped stays dropped under a new name too. */
+    /** A table that an operator has dropped stays dropped under a new name too, and so do its detached partitions. */
     private boolean isDropped(PublishedTable table, @Nullable TableMapping previous) {
         Map<String, Set<String>> dropped = base.bindings().droppedTables();
         Set<String> formerExclusions =
@@ -210,6 +222,13 @@ public final class PublicationReconciler {
                 && !UNPUBLISHED.equals(previous.problem())) {
             // For an earlier release, the mapping of a table that no longer exists was the record of the drop.
             formerExclusions = Objects.requireNonNullElse(formerExclusions, Set.of());
+        }
+        if (input.mappings.values().stream()
+                .map(TableMapping::source)
+                .anyMatch(parent -> parent.isPartitioned()
+                        && dropped.containsKey(parent.formatName())
+                        && isMember(table, Stream.of(parent)))) {
+            formerExclusions = Set.of();
         }
         if (formerExclusions != null) {
             editor.setBindings(editor.getBindings().withDroppedTable(table.formatName(), formerExclusions));

@@ -37,6 +37,7 @@ public record TableMapping(
         @Nullable String problem,
         Set<Integer> staleColumnIds,
         List<Purge> purges,
+        List<RemovedRange> removedRanges,
         boolean wasMember) {
     /** A shape, and the table's {@code attnum} for each of its columns, or 0 for one that only a child has. */
     public record Layout(RowShape shape, List<Integer> columnNumbers) {
@@ -56,14 +57,16 @@ public record TableMapping(
     }
 
     public TableMapping {
-        // Versions 1 and 2 of the stored state have neither.
+        // Versions 1 and 2 of the stored state lack these.
         staleColumnIds = Objects.requireNonNullElse(staleColumnIds, Set.of());
         purges = Objects.requireNonNullElse(purges, List.of());
+        removedRanges = Objects.requireNonNullElse(removedRanges, List.of());
     }
 
     /** Returns the mapping of a table that is not mirrored, because of {@code problem} or because it was dropped. */
     static TableMapping createUnmirrored(PublishedTable table, @Nullable String problem) {
-        return new TableMapping(table, 0, Map.of(), List.of(), 0, false, problem, Set.of(), List.of(), false);
+        return new TableMapping(
+                table, 0, Map.of(), List.of(), 0, false, problem, Set.of(), List.of(), List.of(), false);
     }
 
     public TableMapping withLoaded(boolean loaded) {
@@ -78,6 +81,7 @@ public record TableMapping(
                 problem,
                 staleColumnIds,
                 loaded ? purges : List.of(),
+                loaded ? removedRanges : List.of(),
                 wasMember);
     }
 
@@ -92,10 +96,11 @@ public record TableMapping(
                 message,
                 staleColumnIds,
                 List.of(),
+                List.of(),
                 wasMember);
     }
 
-    public TableMapping withPurges(List<Purge> pending) {
+    public TableMapping withPurges(List<Purge> pending, List<RemovedRange> ranges) {
         return new TableMapping(
                 source,
                 tableId,
@@ -106,6 +111,7 @@ public record TableMapping(
                 problem,
                 staleColumnIds,
                 pending,
+                ranges,
                 wasMember);
     }
 

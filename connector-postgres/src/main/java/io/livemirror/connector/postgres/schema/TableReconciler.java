@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.RowMask;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.connector.postgres.schema.PublicationReconciler.Input;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableReconciler {
     private static final int MAX_OLD_LAYOUT_COUNT = 16;
+    private static final int MAX_FINISHED_MASK_COUNT = 4;
 
     private final Input input;
     private final CatalogEditor catalog;
@@ -109,6 +111,7 @@ final class TableReconciler {
         List<Layout> layouts = new ArrayList<>(Layout.listCurrent(table));
         Set<Integer> staleColumnIds = new HashSet<>();
         List<Purge> purges = List.of();
+        List<RemovedRange> ranges = List.of();
         List<ColumnFill> fills = new ArrayList<>();
         String reloadCause = "it is new, was replaced, or RELOAD TABLE was run";
         if (previous != null
@@ -136,6 +139,7 @@ final class TableReconciler {
                 layouts.retainAll(Layout.listCurrent(table));
             }
             purges = classifier.listPurges();
+            ranges = classifier.listRemovedRanges(input.nextMicros().getAsLong());
             staleColumnIds.addAll(previous.staleColumnIds());
             staleColumnIds.addAll(previous.columnIds().values());
             staleColumnIds.removeIf(
@@ -143,17 +147,28 @@ final class TableReconciler {
         }
         staleColumnIds.addAll(typeProblems.keySet());
         boolean isLoaded = previous != null && previous.isLoaded() && reloadCause == null && problem == null;
-        if (reloadCause == null && !isLoaded && !(purges.isEmpty() && fills.isEmpty())) {
+        if (reloadCause == null && !isLoaded && !(purges.isEmpty() && ranges.isEmpty() && fills.isEmpty())) {
             reloadCause = "its rows changed during its load";
         } else if (isLoaded && !fills.isEmpty() && !input.fillPreparer().prepareFills(tableId, fills)) {
             reloadCause = "a migration replaced the values of a column, and they could not be updated in place";
             isLoaded = false;
         }
+        updateMasks(isLoaded ? ranges : List.of());
         storeTable(isUnseen
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
         TableMapping mapping = new TableMapping(
-                table, tableId, columnIds, layouts, reloadCount, true, problem, staleColumnIds, purges, wasMember);
+                table,
+                tableId,
+                columnIds,
+                layouts,
+                reloadCount,
+                true,
+                problem,
+                staleColumnIds,
+                purges,
+                ranges,
+                wasMember);
         return new Result(mapping.withLoaded(isLoaded), reloadCause, isLoaded ? fills : List.of());
     }
 
@@ -181,8 +196,7 @@ final class TableReconciler {
                     name, DataType.TEXT, 0, "is not published; publish it, or drop the mirrored column"));
         }
         columns.sort(Comparator.comparing(TableBinding.Column::name));
-        Set<Integer> releasedIds = new HashSet<>(mirrored.oldBinding.releasedColumnIds());
-        mirrored.oldBinding.columns().forEach(column -> releasedIds.add(column.columnId()));
+        Set<Integer> releasedIds = new HashSet<>(mirrored.releasedColumnIds);
         releasedIds.removeAll(Set.copyOf(columnIds.values()));
         TableBinding binding = new TableBinding(
                 table.formatName(),
@@ -308,6 +322,9 @@ final class TableReconciler {
     }
 
     private void followName() {
+        if (mirrored.oldBinding.published() && !mirrored.oldBinding.name().equals(table.formatName())) {
+            mirrored.origin.formerNames.add(mirrored.oldBinding.name());
+        }
         if (mirrored.isAlterable()
                 && !mirrored.oldBinding.name().equals(table.formatName())
                 && mirrored.oldBinding.name().equals(BindingRegistry.formatName(mirrored.definition.schema()))) {
@@ -332,6 +349,31 @@ final class TableReconciler {
         return isAmbiguous
                 ? "a column was replaced by one of the same name, so the stream does not tell them apart"
                 : null;
+    }
+
+    /** A finished mask still serves older snapshots. When it is discarded, those snapshots can no longer read the table. */
+    private void updateMasks(List<RemovedRange> ranges) {
+        int sourceId = input.sourceId();
+        List<RowMask> masks = mirrored.origin.masks;
+        List<RowMask> needed = ranges.stream()
+                .map(removed -> new RowMask(sourceId, removed.range(), removed.fromMicros(), RowMask.UNFINISHED))
+                .toList();
+        masks.replaceAll(mask ->
+                mask.sourceId() == sourceId && mask.untilMicros() == RowMask.UNFINISHED && !needed.contains(mask)
+                        ? new RowMask(
+                                sourceId,
+                                mask.range(),
+                                mask.fromMicros(),
+                                input.nextMicros().getAsLong())
+                        : mask);
+        masks.addAll(needed.stream().filter(mask -> !masks.contains(mask)).toList());
+        List<RowMask> finished = masks.stream()
+                .filter(mask -> mask.sourceId() == sourceId && mask.untilMicros() != RowMask.UNFINISHED)
+                .toList();
+        for (RowMask mask : finished.subList(0, Math.max(0, finished.size() - MAX_FINISHED_MASK_COUNT))) {
+            masks.remove(mask);
+            mirrored.origin.validFromMicros.merge(sourceId, mask.untilMicros(), Math::max);
+        }
     }
 
     /** {@code outdatesRows} is whether the source's rows at earlier snapshots do not suit the new definition. */

@@ -3,6 +3,7 @@ package io.livemirror.connector.postgres.session;
 import io.livemirror.connector.postgres.decode.ChangeDecoder;
 import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.schema.MemberConditions;
+import io.livemirror.connector.postgres.schema.RemovedRange;
 import io.livemirror.connector.postgres.session.StreamedRelation.Target;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
@@ -147,7 +148,7 @@ final class ChangeRouter {
 
     private void deliverChange(
             FollowedTable table, @Nullable ChangeDecoder decoder, int xid, byte type, ByteBuffer body)
-            throws IOException {
+            throws IOException, SQLException {
         if (table.load != null) {
             table.load.deferChange(new ChangeSpool.Change(xid, decoder, type, body));
         } else if (table.mapping.isLoaded() && decoder == null) {
@@ -156,11 +157,43 @@ final class ChangeRouter {
                     "a change has columns, a key or a partition that existed only between two readings of the catalog");
         } else if (table.mapping.isLoaded() && decoder != null) {
             try {
-                decoder.decodeChange(type, body, tables.log.getTransaction());
+                if (prepareRemovedRanges(table, decoder, type, body)) {
+                    decoder.decodeChange(type, body, tables.log.getTransaction());
+                }
             } catch (LivemirrorException exception) {
                 tables.failTable(table, exception.getMessage());
             }
         }
+    }
+
+    /** Handles a change to a row in a range that is still being deleted. Returns whether the change must be applied. */
+    private boolean prepareRemovedRanges(FollowedTable table, ChangeDecoder decoder, byte type, ByteBuffer body)
+            throws SQLException {
+        List<RemovedRange> ranges = table.mapping.removedRanges();
+        if (ranges.isEmpty()) {
+            return true;
+        }
+        long value = decoder.readKeyValue(
+                type, body.duplicate(), ranges.getFirst().range().columnId());
+        for (RemovedRange removed : ranges) {
+            if (value < removed.range().lower() || value > removed.range().upper()) {
+                continue;
+            }
+            boolean followsRemoval = tables.getStreamLsn() >= removed.lsn();
+            if (followsRemoval
+                    && (tables.getHeartbeatMicros() >= removed.fromMicros() || tables.exposeTransactions())) {
+                // The mask cannot tell new rows from old ones, so the old ones must go now.
+                tables.purger.deleteRows(table, removed.condition());
+                tables.finishRange(table, removed);
+                watcher.followMirroredTables();
+                continue;
+            }
+            if (followsRemoval || removed.hasSuccessor()) {
+                tables.invalidateTable(table, "a row can belong to a removed partition or to its successor");
+            }
+            return false;
+        }
+        return table.mapping.isLoaded();
     }
 
     /** Returns the change with its generated values, or null if the table has failed. */

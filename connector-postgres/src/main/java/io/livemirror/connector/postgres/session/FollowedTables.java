@@ -11,6 +11,7 @@ import io.livemirror.connector.postgres.schema.MemberSizes;
 import io.livemirror.connector.postgres.schema.PublicationReconciler;
 import io.livemirror.connector.postgres.schema.PublicationReconciler.Result;
 import io.livemirror.connector.postgres.schema.Purge;
+import io.livemirror.connector.postgres.schema.RemovedRange;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ServerIdentity;
@@ -69,6 +70,7 @@ final class FollowedTables {
     private long nextPurgeLsn = Long.MAX_VALUE;
     private volatile @Nullable String error;
     private volatile int unloadedCount;
+    private volatile List<RangeDeleter.Job> rangeJobs = List.of();
 
     FollowedTables(
             ConnectorContext context, LogWriter log, ServerIdentity identity, @Nullable MappingState savedState) {
@@ -102,6 +104,27 @@ final class FollowedTables {
     /** Returns the position of the transaction or the heartbeat that the stream has reached. */
     long getStreamLsn() {
         return streamLsn;
+    }
+
+    /** Returns the ranges whose rows remain to be deleted. It needs no lock. */
+    List<RangeDeleter.Job> getRangeJobs() {
+        return rangeJobs;
+    }
+
+    /** Returns whether the catalog must follow a change of the mappings. */
+    boolean needsReconciliation() {
+        return reconciledCatalog == null;
+    }
+
+    void finishRange(FollowedTable table, RemovedRange removed) {
+        setMapping(
+                table,
+                table.mapping.withPurges(
+                        table.mapping.purges(),
+                        table.mapping.removedRanges().stream()
+                                .filter(other -> !other.equals(removed))
+                                .toList()));
+        updateStatus();
     }
 
     long getHeartbeatMicros() {
@@ -341,6 +364,9 @@ final class FollowedTables {
 
     void setMapping(FollowedTable table, TableMapping mapping) {
         hasUnwrittenState |= !mapping.equals(table.mapping);
+        if (!mapping.removedRanges().equals(table.mapping.removedRanges())) {
+            reconciledCatalog = null;
+        }
         table.mapping = mapping;
         revision++;
     }
@@ -363,12 +389,16 @@ final class FollowedTables {
     private void updateStatus() {
         StringBuilder errors = new StringBuilder();
         int count = 0;
+        List<RangeDeleter.Job> jobs = new ArrayList<>();
         nextPurgeLsn = Long.MAX_VALUE;
         for (FollowedTable table : tablesByName.values()) {
             String message = table.mapping.problem() != null
                     ? table.mapping.problem()
                     : table.failure != null ? table.failure : table.columnProblem;
             table.mapping.purges().forEach(purge -> nextPurgeLsn = Math.min(nextPurgeLsn, purge.lsn()));
+            for (RemovedRange removed : table.mapping.removedRanges()) {
+                jobs.add(new RangeDeleter.Job(table, Objects.requireNonNull(table.schema), removed));
+            }
             if (message != null) {
                 errors.append(errors.isEmpty() ? "table " : "; table ")
                         .append(table.mapping.source().formatName())
@@ -379,5 +409,6 @@ final class FollowedTables {
         }
         error = errors.isEmpty() ? null : errors.toString();
         unloadedCount = count;
+        rangeJobs = jobs;
     }
 }

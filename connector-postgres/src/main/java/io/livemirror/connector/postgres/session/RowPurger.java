@@ -39,7 +39,7 @@ final class RowPurger {
         tables.setMapping(
                 table,
                 table.mapping.withPurges(
-                        purges.stream().filter(purge -> purge.lsn() > lsn).toList()));
+                        purges.stream().filter(purge -> purge.lsn() > lsn).toList(), table.mapping.removedRanges()));
         for (Purge purge : purges) {
             if (purge.lsn() <= lsn) {
                 readKeys(

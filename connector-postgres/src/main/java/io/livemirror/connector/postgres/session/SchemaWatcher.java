@@ -92,7 +92,16 @@ final class SchemaWatcher {
         detectorValue = heartbeatDetectorValue;
         if (applied == null || (hasDetectedDdl && applied.lsn < lsn)) {
             applyReading(readPublication());
-        } else if (context.catalogs().getCatalog().definitionVersion() != appliedCatalogVersion) {
+        } else {
+            followMirroredTables();
+        }
+    }
+
+    /** Follows any change to the mirrored tables or to the mappings. The caller holds the lock. */
+    void followMirroredTables() throws SQLException {
+        if (applied != null
+                && (tables.needsReconciliation()
+                        || context.catalogs().getCatalog().definitionVersion() != appliedCatalogVersion)) {
             applyReading(applied);
         }
     }
@@ -128,6 +137,7 @@ final class SchemaWatcher {
         boolean isUnchanged = applied != null
                 && applied.publication.tables().equals(reading.publication.tables())
                 && applied.publication.partitions().equals(reading.publication.partitions())
+                && !tables.needsReconciliation()
                 && catalogVersion == appliedCatalogVersion;
         boolean isStreamCurrent = tables.getStreamLsn() >= changeLsn;
         if (applied == null || !applied.publication.tables().equals(reading.publication.tables())) {

@@ -146,6 +146,7 @@ public final class SourceSession {
                         context.options().heartbeatIntervalMicros() * 1000));
         scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
         scope.startThread(context.formatThreadName("locks"), this::watchLocks);
+        scope.startThread(context.formatThreadName("ranges"), new RangeDeleter(context, followed, scope)::deleteRanges);
         scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
         new StreamApplier(context, followed, watcher, scope, start.stream()).applyStream();
     }
