@@ -51,10 +51,7 @@ final class Leadership {
     }
 
     boolean hasQuorum() {
-        long followerCount = followers.stream()
-                .filter(follower -> isVoter(follower) && follower.responsive && follower.hasFlag(MemberFlags.CONFIRMED))
-                .count();
-        return 1 + followerCount >= computeMajority();
+        return hasWorkingMajority(log.getVoterIds()) && hasWorkingMajority(findVotersForPendingChange());
     }
 
     boolean hasBackpressure() {
@@ -123,12 +120,7 @@ final class Leadership {
         List<Integer> voterIds = log.getVoterIds();
         long index = computeQuorumIndex(voterIds);
         if (index >= log.getMembershipIndex() && group.getCommitIndex() < log.getMembershipIndex()) {
-            // Two of the previous voters must store a change, so that one of them knows of it if the other loses its
-            // disk. A majority of the new voters includes two, except when the change is from two voters to three.
-            List<Integer> previousIds = log.findVotersAt(group.getCommitIndex());
-            if (previousIds.size() == 2 && voterIds.size() == 3 && voterIds.containsAll(previousIds)) {
-                index = Math.min(index, computeQuorumIndex(previousIds));
-            }
+            index = Math.min(index, computeQuorumIndex(findVotersForPendingChange()));
         }
         return index >= firstIndex ? index : 0;
     }
@@ -188,6 +180,30 @@ final class Leadership {
         }
         Arrays.sort(indexes);
         return indexes[(indexes.length - 1) / 2];
+    }
+
+    /**
+     * Two of the previous voters must store a change, so that one of them knows of it if the other loses its disk. A
+     * majority of the new voters includes two, except when the change is from two voters to three.
+     */
+    private List<Integer> findVotersForPendingChange() {
+        List<Integer> voterIds = log.getVoterIds();
+        if (group.getCommitIndex() >= log.getMembershipIndex()) {
+            return voterIds;
+        }
+        List<Integer> previousIds = log.findVotersAt(group.getCommitIndex());
+        return previousIds.size() == 2 && voterIds.size() == 3 && voterIds.containsAll(previousIds)
+                ? previousIds
+                : voterIds;
+    }
+
+    private boolean hasWorkingMajority(List<Integer> voterIds) {
+        long workingCount = voterIds.stream()
+                .map(this::findFollower)
+                .filter(follower ->
+                        follower == null || (follower.responsive && follower.hasFlag(MemberFlags.CONFIRMED)))
+                .count();
+        return 2 * workingCount > voterIds.size();
     }
 
     private void appendMembership(List<Integer> voterIds) {

@@ -60,6 +60,32 @@ class OperatorRecoveryTest {
     }
 
     @Test
+    void groupThatLosesOneOfTwoVotersWhileItAddsAThirdIsRecovered() {
+        cluster.moveSource(sender.sourceId, List.of(1, 2));
+        cluster.waitUntil("two voters remain", cluster::isSettled);
+        sender.stop();
+        scheduler.runFor(10 * Scheduler.SECOND);
+        cluster.getNode(2).maximumWriteNanos = 1_000 * Scheduler.SECOND;
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        cluster.waitUntil(
+                "the leader adds the third voter",
+                () -> cluster.getNode(1)
+                                .findGroup(sender.sourceId)
+                                .getLog()
+                                .getVoterIds()
+                                .size()
+                        == 3);
+        NodeTurnover turnover = new NodeTurnover(cluster);
+        turnover.loseNode(cluster.getNode(2));
+        sender.reconnect();
+        assertThat(sender.isSaving()).isFalse();
+
+        assertThat(operator.recoverSources()).singleElement().asString().contains("No saved transaction is lost");
+        turnover.waitUntilRepaired();
+        cluster.checkConvergence();
+    }
+
+    @Test
     void logOnlySurvivorServesAndGetsNewPeers() {
         NodeTurnover turnover = new NodeTurnover(cluster);
         turnover.loseNode(cluster.getNode(1));
