@@ -3,7 +3,7 @@ package io.livemirror.protocol.transport;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A class of traffic. Each has its own connections, so large messages of one do not delay another. */
+/** The messages of one receiver. {@link TrafficClass} says which channels share a connection. */
 public enum Channel implements WireConstant {
     /** Log replication. */
     LOG(1),

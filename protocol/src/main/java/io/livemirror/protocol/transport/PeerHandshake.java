@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 
-/** The first message of a connection between nodes. */
-record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Channel channel) {
+/**
+ * The first frame in each direction of a connection between nodes.
+ *
+ * @param attemptId identifies the sender's latest attempt to connect. In a reply, the sender has given that attempt up.
+ */
+record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, TrafficClass trafficClass, long attemptId) {
     static final int MAX_BYTES = 256;
 
     private static final int PROTOCOL_VERSION = 2;
@@ -18,7 +22,7 @@ record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Cha
                 .putInt(FeatureRange.SUPPORTED.highestLevel())
                 .putInt(senderNodeId)
                 .putInt(receiverNodeId)
-                .put(channel.getWireId())
+                .put(trafficClass.getWireId()).putLong(attemptId)
                 .put(clusterId.getBytes(UTF_8))
                 .flip();
     }
@@ -36,12 +40,13 @@ record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Cha
         }
         int senderNodeId = message.getInt();
         int receiverNodeId = message.getInt();
-        Channel channel = Channel.readFrom(message);
+        TrafficClass trafficClass = TrafficClass.readFrom(message);
+long attemptId = message.getLong();
         String clusterId = UTF_8.decode(message).toString();
         if (!clusterId.equals(settings.clusterId()) || receiverNodeId != settings.localNodeId()) {
             throw new ProtocolException(
                     "node %d expected node %d of another cluster or address".formatted(senderNodeId, receiverNodeId));
         }
-        return new PeerHandshake(clusterId, senderNodeId, receiverNodeId, channel);
+        return new PeerHandshake(clusterId, senderNodeId, receiverNodeId, trafficClass, attemptId);
     }
 }

@@ -7,17 +7,17 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A {@link Transport} with one TCP connection per peer, channel and direction, opened when first used. */
+/** A {@link Transport} with one TCP connection per peer and {@link TrafficClass}, opened when first used. */
 public final class TcpTransport implements Transport, AutoCloseable {
-    private record LinkKey(int nodeId, Channel channel) {}
+    private record LinkKey(int nodeId, TrafficClass trafficClass) {}
 
     private static final MessageReceiver DISCARDING_RECEIVER = (_, _) -> {};
 
     private final PeerSettings settings;
     private final EventLoopGroup eventLoops;
-    private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
+    private final Map<LinkKey, PeerLink> links = new ConcurrentHashMap<>();
     private final Map<Channel, MessageReceiver> receivers = new ConcurrentHashMap<>();
-    private final Map<Channel, EventLoop> pollerLoops = new ConcurrentHashMap<>();
+    private final Map<TrafficClass, EventLoop> pollerLoops = new ConcurrentHashMap<>();
 
     public TcpTransport(PeerSettings settings, int threadCount) throws IOException {
         this.settings = settings;
@@ -28,7 +28,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
                     settings.listenAddress(),
                     settings.serverTls(),
                     socket ->
-                            socket.pipeline().addLast(new InboundLink(settings, this::getReceiver, pollerLoops::get)));
+                            socket.pipeline().addLast(new PeerConnection(settings, this::getReceiver, this::acceptConnection)));
         } catch (IOException e) {
             EventLoops.stop(eventLoops);
             throw e;
@@ -42,7 +42,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     @Override
     public void send(int nodeId, Channel channel, ByteBuffer... parts) {
-        links.computeIfAbsent(new LinkKey(nodeId, channel), this::createLink).send(parts);
+        links.computeIfAbsent(new LinkKey(nodeId, TrafficClass.ofChannel(channel)), this::createLink).send(channel, parts);
     }
 
     @Override
@@ -52,7 +52,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     @Override
     public void assignChannel(Channel channel, ChannelPoller poller) {
-        pollerLoops.put(channel, poller.getEventLoop());
+        pollerLoops.put(TrafficClass.ofChannel(channel), poller.getEventLoop());
     }
 
     @Override
@@ -64,12 +64,16 @@ public final class TcpTransport implements Transport, AutoCloseable {
         return receivers.getOrDefault(channel, DISCARDING_RECEIVER);
     }
 
-    private OutboundLink createLink(LinkKey key) {
-        return new OutboundLink(
-                settings,
-                key.nodeId(),
-                key.channel(),
-                pollerLoops.getOrDefault(key.channel(), eventLoops.next()),
-                () -> getReceiver(key.channel()));
-    }
+    /** A traffic class without a receiver may yet be assigned to a poller, so its link cannot be created. */
+private void acceptConnection(PeerConnection connection, PeerHandshake handshake) {
+if (receivers.keySet().stream().map(TrafficClass::ofChannel).anyMatch(handshake.trafficClass()::equals)) {
+links.computeIfAbsent(new LinkKey(handshake.senderNodeId(), handshake.trafficClass()), this::createLink).acceptConnection(connection, handshake);
+} else {
+var _ = connection.getSocket().close();
+}
+}
+
+private PeerLink createLink(LinkKey key) {
+return new PeerLink(settings, key.nodeId(), key.trafficClass(), pollerLoops.getOrDefault(key.trafficClass(), eventLoops.next()), this::getReceiver);
+}
 }

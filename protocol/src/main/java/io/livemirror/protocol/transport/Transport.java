@@ -21,7 +21,7 @@ public interface Transport {
     void register(Channel channel, MessageReceiver receiver);
 
     /**
-     * Moves the I/O of {@code channel}, on which this node has sent nothing yet, to the thread of {@code poller}. A
+     * Moves the I/O of {@code channel}'s traffic class, on which this node has sent nothing yet, to the thread of {@code poller}. A
      * transport without network threads ignores it.
      */
     default void assignChannel(Channel channel, ChannelPoller poller) {}

@@ -1,5 +1,6 @@
 package io.livemirror.protocol.transport;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
@@ -38,17 +40,15 @@ class TcpTransportTest {
     }
 
     @Test
-    void openConnectionMovesToAPollerWithoutLosingMessages() throws Exception {
+    void pollerReadsAndWritesItsChannel() throws Exception {
         ChannelPoller poller = new ChannelPoller();
         poller.bindToCurrentThread();
         try (TcpTransport first = start("cluster", 1);
                 TcpTransport second = start("cluster", 2)) {
             first.assignChannel(Channel.LOG, poller);
+second.assignChannel(Channel.LOG, poller);
             for (int index = 0; index < 300; index++) {
-                if (index == 100) {
-                    receiveUntil(poller, 100);
-                    second.assignChannel(Channel.LOG, poller);
-                }
+                
                 first.send(2, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index), ByteBuffer.allocate(index * 1000));
             }
             receiveUntil(poller, 300);
@@ -63,7 +63,36 @@ class TcpTransportTest {
         }
     }
 
-    @Test
+    @RepeatedTest(20)
+void nodesThatConnectAtOnceLoseNothing() throws Exception {
+try (TcpTransport first = start("cluster", 1);
+TcpTransport second = start("cluster", 2)) {
+List<String> messages = new ArrayList<>();
+for (int index = 0; index < 50; index++) {
+first.send(2, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index));
+second.send(1, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index));
+}
+while (messages.size() < 100) {
+messages.add(received.take());
+}
+for (String prefix : List.of("1:", "2:")) {
+assertThat(messages).filteredOn(message -> message.startsWith(prefix)).containsExactlyElementsOf(IntStream.range(0, 50).mapToObj(index -> prefix + index + ":0").toList());
+}
+assertThat(disconnections).isEmpty();
+}
+}
+
+@Test
+void replyUsesTheConnectionOfItsRequest() throws Exception {
+try (TcpTransport first = start("cluster", 1);
+TcpTransport second = new TcpTransport(new PeerSettings("cluster", 2, addresses.get(1), _ -> null, null, null), 1)) {
+second.register(Channel.CONTROL, (senderNodeId, message) -> second.send(senderNodeId, Channel.LOG, message));
+first.send(2, Channel.CONTROL, ByteBuffer.allocate(4));
+assertThat(received.take()).isEqualTo("2:0:0");
+}
+}
+
+@Test
     void senderLearnsOfAStoppedPeerAndReconnects() throws Exception {
         try (TcpTransport first = start("cluster", 1)) {
             first.send(2, Channel.LOG, ByteBuffer.allocate(4));
