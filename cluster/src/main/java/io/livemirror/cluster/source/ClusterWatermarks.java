@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ public interface ClusterWatermarks {
 
     /** Returns the latest view without subscribing or blocking. */
     WatermarkView getCurrentView();
+
+    /** Returns the count of the fragments that this node is running, which its reports carry. */
+    AtomicInteger getLocalScanCount();
 
     /** Blocks until a view newer than {@code previousView} exists or the timeout elapses, and returns the latest. */
     WatermarkView waitForAdvance(WatermarkView previousView, long timeoutNanos) throws InterruptedException;

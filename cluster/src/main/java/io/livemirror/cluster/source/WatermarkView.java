@@ -24,6 +24,9 @@ public interface WatermarkView {
     /** Returns the newest catalog version that any source has saved. An older catalog cannot be used with this view. */
     long getCatalogVersion();
 
+    /** Returns how many fragments another node is running. */
+    int getScanCount(int nodeId);
+
     /**
      * Returns an upper bound, at the time of this call, on the lag of a snapshot at {@code snapshotMicros} over
      * {@code sourceIds}. It is 0 if they are all finished. It is at least the most advanced source clock minus the
@@ -36,7 +39,7 @@ public interface WatermarkView {
      * An upper bound on staleness.
      *
      * @param slowestSourceId the source that holds the snapshot back, or 0 if there is none
-     * @param clockSkewMicros how far the most advanced source clock is ahead of the cluster's, which is the later of
+     * @param clockSkewMicros how far the most advanced source clock is at least ahead of the cluster's, which is the later of
      *     this node's and the median of the reachable nodes'; negative if it is behind
      */
     record Lag(long lagMicros, int slowestSourceId, long clockSkewMicros, int mostAdvancedSourceId) {}

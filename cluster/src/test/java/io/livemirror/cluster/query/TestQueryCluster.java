@@ -45,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -68,6 +69,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     final Map<Integer, QueryService> services = new TreeMap<>();
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
     volatile Runnable waitListener = () -> {};
+    final Map<Integer, Integer> scanCounts = new ConcurrentHashMap<>();
     volatile long sourceClockMicros;
     volatile long horizonMicros = SourceWatermark.NO_WATERMARK;
 
@@ -263,6 +265,11 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     }
 
     @Override
+    public AtomicInteger getLocalScanCount() {
+        return new AtomicInteger();
+    }
+
+    @Override
     public long getSavedCatalogVersion(int sourceId) {
         return savedCatalogVersion;
     }
@@ -314,6 +321,11 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
         @Override
         public long getCatalogVersion() {
             return savedCatalogVersion;
+        }
+
+        @Override
+        public int getScanCount(int nodeId) {
+            return scanCounts.getOrDefault(nodeId, 0);
         }
 
         @Override

@@ -1,25 +1,25 @@
 package io.livemirror.protocol.transport;
 
-import java.util.function.BiConsumer;
-import io.netty.buffer.ByteBufAllocator;
-import java.util.concurrent.Future;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * One connection between two nodes. A frame is a length and its content: first a {@link PeerHandshake}, then a channel's
  * id and a message, or nothing as an acknowledgement. It runs on its socket's event loop.
@@ -43,7 +43,10 @@ final class PeerConnection extends ByteToMessageDecoder {
     private boolean awaitsAnswer;
     private int unansweredTickCount;
 
-    PeerConnection(PeerSettings settings, Function<Channel, MessageReceiver> receivers, BiConsumer<PeerConnection, PeerHandshake> handshakeListener) {
+    PeerConnection(
+            PeerSettings settings,
+            Function<Channel, MessageReceiver> receivers,
+            BiConsumer<PeerConnection, PeerHandshake> handshakeListener) {
         this.settings = settings;
         this.receivers = receivers;
         this.handshakeListener = handshakeListener;
@@ -74,12 +77,18 @@ final class PeerConnection extends ByteToMessageDecoder {
 
     void sendHandshake(PeerHandshake own) {
         ByteBuffer content = own.encode();
-        var _ = getSocket().writeAndFlush(getSocket().alloc().buffer().writeInt(content.remaining()).writeBytes(content));
+        var _ = getSocket()
+                .writeAndFlush(getSocket()
+                        .alloc()
+                        .buffer()
+                        .writeInt(content.remaining())
+                        .writeBytes(content));
     }
 
     /** Starts checking that the peer answers. It counts ticks, so a pause of this process closes nothing. */
     void startTimer() {
-        Future<?> timer = getSocket().eventLoop().scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        Future<?> timer =
+                getSocket().eventLoop().scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         var _ = getSocket().closeFuture().addListener(_ -> timer.cancel(false));
     }
 
@@ -100,7 +109,8 @@ final class PeerConnection extends ByteToMessageDecoder {
         unansweredTickCount = 0;
         while (input.readableBytes() >= Integer.BYTES && context.channel().isOpen()) {
             int length = input.getInt(input.readerIndex());
-            if (length < 0 || length > (handshake == null ? PeerHandshake.MAX_BYTES : 1 + Transport.MAX_MESSAGE_BYTES)) {
+            if (length < 0
+                    || length > (handshake == null ? PeerHandshake.MAX_BYTES : 1 + Transport.MAX_MESSAGE_BYTES)) {
                 throw new ProtocolException("message length %d is invalid".formatted(length));
             }
             owesAnswer |= length > 0;
@@ -134,7 +144,8 @@ final class PeerConnection extends ByteToMessageDecoder {
             getSocket().config().setOption(QUICK_ACKNOWLEDGEMENTS, false);
             if (owesAnswer) {
                 owesAnswer = false;
-                var _ = getSocket().writeAndFlush(getSocket().alloc().buffer(Integer.BYTES).writeInt(0));
+                var _ = getSocket()
+                        .writeAndFlush(getSocket().alloc().buffer(Integer.BYTES).writeInt(0));
             }
         }
     }

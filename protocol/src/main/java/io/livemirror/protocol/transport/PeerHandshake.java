@@ -10,7 +10,8 @@ import java.nio.ByteBuffer;
  *
  * @param attemptId identifies the sender's latest attempt to connect. In a reply, the sender has given that attempt up.
  */
-record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, TrafficClass trafficClass, long attemptId) {
+record PeerHandshake(
+        String clusterId, int senderNodeId, int receiverNodeId, TrafficClass trafficClass, long attemptId) {
     static final int MAX_BYTES = 256;
 
     private static final int PROTOCOL_VERSION = 2;
@@ -22,7 +23,8 @@ record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Tra
                 .putInt(FeatureRange.SUPPORTED.highestLevel())
                 .putInt(senderNodeId)
                 .putInt(receiverNodeId)
-                .put(trafficClass.getWireId()).putLong(attemptId)
+                .put(trafficClass.getWireId())
+                .putLong(attemptId)
                 .put(clusterId.getBytes(UTF_8))
                 .flip();
     }
@@ -41,7 +43,7 @@ record PeerHandshake(String clusterId, int senderNodeId, int receiverNodeId, Tra
         int senderNodeId = message.getInt();
         int receiverNodeId = message.getInt();
         TrafficClass trafficClass = TrafficClass.readFrom(message);
-long attemptId = message.getLong();
+        long attemptId = message.getLong();
         String clusterId = UTF_8.decode(message).toString();
         if (!clusterId.equals(settings.clusterId()) || receiverNodeId != settings.localNodeId()) {
             throw new ProtocolException(

@@ -1,29 +1,25 @@
 package io.livemirror.protocol.transport;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.concurrent.ThreadLocalRandom;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
-import io.netty.util.ReferenceCountUtil;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * The one connection of a traffic class to one peer, which either side opens on demand. If both do at once, that of the
  * lower node id is kept. All but {@link #send} and {@link #acceptConnection} runs on one event loop.
@@ -47,11 +43,17 @@ final class PeerLink {
     private io.netty.channel.@Nullable Channel attempt;
     /** The peer's connection, which is used if this node's attempt fails. */
     private @Nullable PeerConnection standby;
+
     private long attemptId;
     private long abandonedPeerAttemptId;
     private boolean isDelayed;
 
-    PeerLink(PeerSettings settings, int peerId, TrafficClass trafficClass, EventLoop eventLoop, Function<Channel, MessageReceiver> receivers) {
+    PeerLink(
+            PeerSettings settings,
+            int peerId,
+            TrafficClass trafficClass,
+            EventLoop eventLoop,
+            Function<Channel, MessageReceiver> receivers) {
         this.settings = settings;
         this.peerId = peerId;
         this.trafficClass = trafficClass;
@@ -159,7 +161,8 @@ final class PeerLink {
             abandonedPeerAttemptId = reply.attemptId();
             establishConnection(answered);
         });
-        ChannelFuture connecting = Connectors.connect(eventLoop, address, settings.clientTls(), CONNECT_TIMEOUT_MILLIS, connection);
+        ChannelFuture connecting =
+                Connectors.connect(eventLoop, address, settings.clientTls(), CONNECT_TIMEOUT_MILLIS, connection);
         io.netty.channel.Channel socket = connecting.channel();
         attempt = socket;
         var _ = eventLoop.schedule(() -> failAttempt(socket, null), HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);

@@ -27,8 +27,8 @@ public final class TcpTransport implements Transport, AutoCloseable {
                     eventLoops,
                     settings.listenAddress(),
                     settings.serverTls(),
-                    socket ->
-                            socket.pipeline().addLast(new PeerConnection(settings, this::getReceiver, this::acceptConnection)));
+                    socket -> socket.pipeline()
+                            .addLast(new PeerConnection(settings, this::getReceiver, this::acceptConnection)));
         } catch (IOException e) {
             EventLoops.stop(eventLoops);
             throw e;
@@ -42,7 +42,8 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     @Override
     public void send(int nodeId, Channel channel, ByteBuffer... parts) {
-        links.computeIfAbsent(new LinkKey(nodeId, TrafficClass.ofChannel(channel)), this::createLink).send(channel, parts);
+        links.computeIfAbsent(new LinkKey(nodeId, TrafficClass.ofChannel(channel)), this::createLink)
+                .send(channel, parts);
     }
 
     @Override
@@ -65,15 +66,21 @@ public final class TcpTransport implements Transport, AutoCloseable {
     }
 
     /** A traffic class without a receiver may yet be assigned to a poller, so its link cannot be created. */
-private void acceptConnection(PeerConnection connection, PeerHandshake handshake) {
-if (receivers.keySet().stream().map(TrafficClass::ofChannel).anyMatch(handshake.trafficClass()::equals)) {
-links.computeIfAbsent(new LinkKey(handshake.senderNodeId(), handshake.trafficClass()), this::createLink).acceptConnection(connection, handshake);
-} else {
-var _ = connection.getSocket().close();
-}
-}
+    private void acceptConnection(PeerConnection connection, PeerHandshake handshake) {
+        if (receivers.keySet().stream().map(TrafficClass::ofChannel).anyMatch(handshake.trafficClass()::equals)) {
+            links.computeIfAbsent(new LinkKey(handshake.senderNodeId(), handshake.trafficClass()), this::createLink)
+                    .acceptConnection(connection, handshake);
+        } else {
+            var _ = connection.getSocket().close();
+        }
+    }
 
-private PeerLink createLink(LinkKey key) {
-return new PeerLink(settings, key.nodeId(), key.trafficClass(), pollerLoops.getOrDefault(key.trafficClass(), eventLoops.next()), this::getReceiver);
-}
+    private PeerLink createLink(LinkKey key) {
+        return new PeerLink(
+                settings,
+                key.nodeId(),
+                key.trafficClass(),
+                pollerLoops.getOrDefault(key.trafficClass(), eventLoops.next()),
+                this::getReceiver);
+    }
 }

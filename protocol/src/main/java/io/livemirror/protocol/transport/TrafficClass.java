@@ -2,6 +2,7 @@ package io.livemirror.protocol.transport;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+
 /** Channels that share one connection to each peer. Large messages of one class do not delay another class. */
 enum TrafficClass implements WireConstant {
     REPLICATION(1),

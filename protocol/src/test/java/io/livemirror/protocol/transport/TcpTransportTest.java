@@ -1,6 +1,5 @@
 package io.livemirror.protocol.transport;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,13 +7,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
@@ -46,9 +46,9 @@ class TcpTransportTest {
         try (TcpTransport first = start("cluster", 1);
                 TcpTransport second = start("cluster", 2)) {
             first.assignChannel(Channel.LOG, poller);
-second.assignChannel(Channel.LOG, poller);
+            second.assignChannel(Channel.LOG, poller);
             for (int index = 0; index < 300; index++) {
-                
+
                 first.send(2, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index), ByteBuffer.allocate(index * 1000));
             }
             receiveUntil(poller, 300);
@@ -64,35 +64,41 @@ second.assignChannel(Channel.LOG, poller);
     }
 
     @RepeatedTest(20)
-void nodesThatConnectAtOnceLoseNothing() throws Exception {
-try (TcpTransport first = start("cluster", 1);
-TcpTransport second = start("cluster", 2)) {
-List<String> messages = new ArrayList<>();
-for (int index = 0; index < 50; index++) {
-first.send(2, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index));
-second.send(1, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index));
-}
-while (messages.size() < 100) {
-messages.add(received.take());
-}
-for (String prefix : List.of("1:", "2:")) {
-assertThat(messages).filteredOn(message -> message.startsWith(prefix)).containsExactlyElementsOf(IntStream.range(0, 50).mapToObj(index -> prefix + index + ":0").toList());
-}
-assertThat(disconnections).isEmpty();
-}
-}
+    void nodesThatConnectAtOnceLoseNothing() throws Exception {
+        try (TcpTransport first = start("cluster", 1);
+                TcpTransport second = start("cluster", 2)) {
+            List<String> messages = new ArrayList<>();
+            for (int index = 0; index < 50; index++) {
+                first.send(2, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index));
+                second.send(1, Channel.LOG, ByteBuffer.allocate(4).putInt(0, index));
+            }
+            while (messages.size() < 100) {
+                messages.add(received.take());
+            }
+            for (String prefix : List.of("1:", "2:")) {
+                assertThat(messages)
+                        .filteredOn(message -> message.startsWith(prefix))
+                        .containsExactlyElementsOf(IntStream.range(0, 50)
+                                .mapToObj(index -> prefix + index + ":0")
+                                .toList());
+            }
+            assertThat(disconnections).isEmpty();
+        }
+    }
 
-@Test
-void replyUsesTheConnectionOfItsRequest() throws Exception {
-try (TcpTransport first = start("cluster", 1);
-TcpTransport second = new TcpTransport(new PeerSettings("cluster", 2, addresses.get(1), _ -> null, null, null), 1)) {
-second.register(Channel.CONTROL, (senderNodeId, message) -> second.send(senderNodeId, Channel.LOG, message));
-first.send(2, Channel.CONTROL, ByteBuffer.allocate(4));
-assertThat(received.take()).isEqualTo("2:0:0");
-}
-}
+    @Test
+    void replyUsesTheConnectionOfItsRequest() throws Exception {
+        try (TcpTransport first = start("cluster", 1);
+                TcpTransport second =
+                        new TcpTransport(new PeerSettings("cluster", 2, addresses.get(1), _ -> null, null, null), 1)) {
+            second.register(
+                    Channel.CONTROL, (senderNodeId, message) -> second.send(senderNodeId, Channel.LOG, message));
+            first.send(2, Channel.CONTROL, ByteBuffer.allocate(4));
+            assertThat(received.take()).isEqualTo("2:0:0");
+        }
+    }
 
-@Test
+    @Test
     void senderLearnsOfAStoppedPeerAndReconnects() throws Exception {
         try (TcpTransport first = start("cluster", 1)) {
             first.send(2, Channel.LOG, ByteBuffer.allocate(4));

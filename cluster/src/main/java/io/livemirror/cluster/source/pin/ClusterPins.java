@@ -203,7 +203,12 @@ public final class ClusterPins implements MessageReceiver {
         applyLeases();
     }
 
-    /** Returns what must accompany a horizon to {@code peerId}, or the reply to its horizon. */
+    /** Returns a number that increases whenever there are new leases to pass on. */
+    public long getChangeCount() {
+        return table.getChangeCount();
+    }
+
+    /** Returns what must accompany a horizon to {@code peerId}. */
     public synchronized byte[] encodeLeases(int peerId) {
         ByteBuffer changes = table.encodeChanges(peerId);
         ByteBuffer target = ByteBuffer.allocate(1 + changes.remaining());
@@ -217,7 +222,9 @@ public final class ClusterPins implements MessageReceiver {
         boolean peerHasAll = Fields.getBoolean(source);
         long changeCount = table.getChangeCount();
         boolean isComplete = table.mergeChanges(peerId, source);
-        boolean hasHeard = isComplete && unheardPeerIds.removeIf(id -> peerHasAll || id == peerId);
+        boolean hasHeard = isComplete
+                && unheardPeerIds.removeIf(
+                        id -> peerHasAll || table.getGatewayIds().contains(id));
         if (hasHeard || changeCount != table.getChangeCount()) {
             applyLeases();
         }

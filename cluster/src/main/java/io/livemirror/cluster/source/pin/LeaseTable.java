@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The leases of all gateways. Only a gateway changes its own list, and the higher version of a list wins, so any node can
@@ -23,7 +24,7 @@ final class LeaseTable {
     private final SortedMap<Integer, Entry> entries = new TreeMap<>();
     private final Map<Integer, Map<Integer, Long>> versionsByPeer = new HashMap<>();
     private Set<Integer> memberIds = Set.of();
-    private long changeCount;
+    private final AtomicLong changeCount = new AtomicLong();
 
     private record Entry(long version, List<SnapshotLease> leases) {}
 
@@ -32,9 +33,9 @@ final class LeaseTable {
         entries.put(nodeId, new Entry(initialVersion, List.of()));
     }
 
-    /** Returns a number that increases with each change of a list. */
+    /** Returns a number that increases with each change of a list. Thread-safe. */
     long getChangeCount() {
-        return changeCount;
+        return changeCount.get();
     }
 
     Set<Integer> getGatewayIds() {
@@ -59,7 +60,7 @@ final class LeaseTable {
     void setMemberIds(Set<Integer> newMemberIds) {
         memberIds = newMemberIds;
         versionsByPeer.keySet().retainAll(memberIds);
-        changeCount += entries.keySet().removeIf(id -> id != nodeId && !memberIds.contains(id)) ? 1 : 0;
+        entries.keySet().removeIf(id -> id != nodeId && !memberIds.contains(id));
     }
 
     /** Encodes the version of each list, and the lists that {@code peerId} lacked in its last message. */
@@ -101,7 +102,7 @@ final class LeaseTable {
 
     private void putEntry(int gatewayId, long version, List<SnapshotLease> leases) {
         entries.put(gatewayId, new Entry(version, leases));
-        changeCount++;
+        changeCount.incrementAndGet();
     }
 
     private static ByteBuffer encodeEntries(SortedMap<Integer, Entry> entries, Map<Integer, Long> peerVersions) {

@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.watermark;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
+import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +13,22 @@ final class ImmutableView implements WatermarkView {
     static final long OLDEST_MICROS = Long.MIN_VALUE / 8;
 
     private final Int2ObjectHashMap<Source> sources;
+    private final Map<Integer, Integer> scanCounts;
     private final long horizonMicros;
     private final long catalogVersion;
     private final SteadyClock clock;
     private final long medianWallOffsetMicros;
 
-    /** A source whose clock was {@code sourceClockMicros} at its last contact, on this node's steady clock. */
-    record Source(SourceWatermark watermark, long contactMicros, long sourceClockMicros) {}
+    /**
+     * A source whose clock was {@code sourceClockMicros} at its last contact, which was between {@code contactMicros} and {@code
+     * seenMicros} on this node's steady clock.
+     */
+    record Source(SourceWatermark watermark, long contactMicros, long seenMicros, long sourceClockMicros) {}
 
     /** The median of the nodes' wall clocks is {@code medianWallOffsetMicros} ahead of this node's steady clock. */
     ImmutableView(
             Int2ObjectHashMap<Source> sources,
+            Map<Integer, Integer> scanCounts,
             long horizonMicros,
             long catalogVersion,
             SteadyClock clock,
@@ -30,6 +36,7 @@ final class ImmutableView implements WatermarkView {
         this.catalogVersion = catalogVersion;
         this.medianWallOffsetMicros = medianWallOffsetMicros;
         this.sources = sources;
+        this.scanCounts = scanCounts;
         this.horizonMicros = horizonMicros;
         this.clock = clock;
     }
@@ -51,11 +58,17 @@ final class ImmutableView implements WatermarkView {
     }
 
     @Override
+    public int getScanCount(int nodeId) {
+        return scanCounts.getOrDefault(nodeId, 0);
+    }
+
+    @Override
     public Lag computeLag(int[] sourceIds, long snapshotMicros) {
         long steadyMicros = clock.getMicros();
         long wallMicros = Math.max(clock.getWallMicros(), steadyMicros + medianWallOffsetMicros);
         long boundedSnapshotMicros = Math.clamp(snapshotMicros, OLDEST_MICROS, -OLDEST_MICROS);
         long advancedMicros = OLDEST_MICROS;
+        long highestProvenMicros = OLDEST_MICROS;
         long longestSilenceMicros = 0;
         long lowestWatermarkMicros = Long.MAX_VALUE;
         int slowestSourceId = 0;
@@ -70,8 +83,10 @@ final class ImmutableView implements WatermarkView {
             }
             long silenceMicros = steadyMicros - source.contactMicros();
             longestSilenceMicros = Math.max(longestSilenceMicros, silenceMicros);
-            if (source.sourceClockMicros() + silenceMicros > advancedMicros) {
-                advancedMicros = source.sourceClockMicros() + silenceMicros;
+            advancedMicros = Math.max(advancedMicros, source.sourceClockMicros() + silenceMicros);
+            long provenMicros = source.sourceClockMicros() + (steadyMicros - source.seenMicros());
+            if (provenMicros > highestProvenMicros) {
+                highestProvenMicros = provenMicros;
                 mostAdvancedSourceId = sourceId;
             }
             if (source.watermark().watermarkMicros() < lowestWatermarkMicros) {
@@ -84,6 +99,10 @@ final class ImmutableView implements WatermarkView {
         }
         // The cluster's clock counts too: a backlog that delays all sources equally shows in none of theirs.
         long lagMicros = Math.max(Math.max(advancedMicros, wallMicros) - boundedSnapshotMicros, longestSilenceMicros);
-        return new Lag(lagMicros, slowestSourceId, advancedMicros - wallMicros, mostAdvancedSourceId);
+        return new Lag(
+                lagMicros,
+                slowestSourceId,
+                Math.clamp(wallMicros, Math.min(highestProvenMicros, advancedMicros), advancedMicros) - wallMicros,
+                mostAdvancedSourceId);
     }
 }

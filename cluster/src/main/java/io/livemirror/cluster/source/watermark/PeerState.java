@@ -1,43 +1,35 @@
 package io.livemirror.cluster.source.watermark;
 
-import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** What this node knows about another node's reachability and steady clock. */
+/** What this node knows about another node from its reports. Times are on this node's steady clock. */
 final class PeerState {
-    private static final int SAMPLE_COUNT = 16;
+    /** This node's steady clock minus the peer's. */
+    final ClockOffset offset = new ClockOffset();
 
-    boolean reachable;
-    long contactMicros;
+    @Nullable
+    NodeReport report;
 
-    /** When the latest poll that the peer has answered was sent. */
-    long answeredPollMicros = ControlMessage.NONE;
+    @Nullable
+    NodeReport errorReport;
 
-    /** When the peer last reported a change without being polled. */
-    long changeMicros = ControlMessage.NONE;
+    boolean isDecoded = true;
+    long receiptMicros;
+    /** When the latest state, or a copy of it, last arrived. */
+    long confirmationMicros;
 
-    boolean disconnected;
+    boolean isLive;
+    boolean isUnreachable;
+    int scanCount;
+    Map<Integer, String> errorsBySourceId = Map.of();
+    Collection<ReplicaReport> replicas = List.of();
     /** A lower bound on the peer's wall clock minus this node's steady clock. */
-    long wallOffsetMicros = ImmutableView.OLDEST_MICROS;
+    long wallOffsetMicros;
 
-    private final long[] offsetSamples = new long[SAMPLE_COUNT];
-    private long sampleCount;
-    private long clockOriginMicros;
-    private long offsetMicros;
-
-    /** The peer answered after the poll was sent, so each round trip gives a lower bound on the clocks' offset. */
-    void addRoundTrip(ControlMessage.Report report) {
-        long sample = report.pollSentMicros() - report.sentMicros();
-        if (report.clockOriginMicros() != clockOriginMicros) {
-            clockOriginMicros = report.clockOriginMicros();
-            Arrays.fill(offsetSamples, sample);
-        }
-        offsetSamples[(int) (sampleCount++ % SAMPLE_COUNT)] = sample;
-        offsetMicros = Arrays.stream(offsetSamples).max().orElseThrow();
-        answeredPollMicros = Math.max(answeredPollMicros, report.pollSentMicros());
-    }
-
-    /** Returns a time on this node's steady clock that is not later than the peer's {@code peerMicros}. */
-    long convertTime(long peerMicros) {
-        return peerMicros + offsetMicros;
+    boolean isReachable() {
+        return report != null && !isUnreachable;
     }
 }

@@ -108,6 +108,7 @@ final class SourceReports {
                             report.progress().commitMicros(),
                             replicas),
                     contactMicros,
+                    latestContactSeenMicros,
                     report.progress().contact().sourceClockMicros());
         }
         return published;

@@ -13,33 +13,30 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sends this node's replica reports to the nodes that want them, on the log thread.
+ * Spreads the nodes' reports, the leases and the horizon along the {@link ReportTopology}, on the log thread.
  *
- * <p>Only gateways with recent queries subscribe. Apart from them, one coordinator, the reachable node with the lowest
- * id, polls all nodes and tells them the horizon, so idle traffic grows linearly with the node count.
+ * <p>Neighbors exchange a message every 100 ms. While a gateway has recent queries, changes are sent toward it in ticks of
+ * a few milliseconds. A node whose reports do not arrive through the aggregators becomes a neighbor until they do.
  */
 public final class WatermarkExchange {
-    private static final long POLL_INTERVAL_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
-    private static final long LEASE_MICROS = TimeUnit.SECONDS.toMicros(1);
-    private static final long COORDINATOR_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+    private static final long ROUND_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+    private static final long RELAY_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(400);
+    private static final long REQUEST_MICROS = TimeUnit.SECONDS.toMicros(1);
+    private static final int ROUNDS_PER_ERROR_REPORT = 5;
 
-    /** The pause after sending changes grows with the peers, which bounds the messages that a node sends and receives. */
-    private static final long PAUSE_MICROS_PER_PEER = 400;
-
-    /**
-     * A peer whose reports are arriving is polled only to renew the lease and the clock offset. The interval grows with
-     * the node count, so that polls among many gateways do not grow with its square.
-     */
-    private static final long RENEWAL_MICROS_PER_NODE = 6_000;
-
-    private static final long MAX_RENEWAL_MICROS = LEASE_MICROS * 6 / 10;
+    /** The tick grows with the neighbors of the busiest node, which bounds the packets that any node sends and receives. */
+    private static final long TICK_MICROS_PER_NEIGHBOR = 500;
 
     private final Transport transport;
     private final SteadyClock clock;
@@ -47,17 +44,29 @@ public final class WatermarkExchange {
     private final long horizonGraceMicros;
     private final WatermarkTable table;
     private final ClusterPins pins;
-    private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
-    private final SortedMap<Integer, ReplicaReport> unsentReports = new TreeMap<>();
-    private final List<ReplicaReport> unpublishedReports = new ArrayList<>();
-    private final SortedMap<Integer, Long> leaseEndMicros = new TreeMap<>();
+    private final SortedMap<Integer, ReplicaReport> replicas = new TreeMap<>();
+    private final List<ReplicaReport> unpublishedReplicas = new ArrayList<>();
+    private final SortedMap<Integer, Neighbor> neighbors = new TreeMap<>();
+    private final SortedMap<Long, HeldReport> heldReports = new TreeMap<>();
+    /** When each node's report last arrived along the topology. */
+    private final Map<Integer, Long> relayMicros = new HashMap<>();
+
     private final Deque<Observation> observations = new ArrayDeque<>();
-    private volatile Catalog catalog;
-    private volatile long nextCatalogRequestMicros = ControlMessage.NONE;
+    private Catalog catalog;
+    private ReportTopology topology = new ReportTopology(new TreeMap<>(), Set.of(), 0);
     private long horizonMicros = ControlMessage.NONE;
-    private long coordinatorContactMicros;
-    private long nextPollMicros;
-    private long nextSendMicros;
+    private long demandEndMicros = ImmutableView.OLDEST_MICROS;
+    private long sequence;
+    private long stampMicros = ImmutableView.OLDEST_MICROS;
+    private long roundCount;
+    private boolean hasNewState = true;
+    private boolean hasNewErrors;
+    private boolean wasLive;
+    private boolean hasRequestedCatalog;
+    private long nextRoundMicros;
+    private long nextTickMicros;
+
+    private record HeldReport(NodeReport report, long sequence, long receiptMicros) {}
 
     private record Observation(long steadyMicros, long clusterWatermarkMicros) {}
 
@@ -68,34 +77,30 @@ public final class WatermarkExchange {
             Catalog catalog,
             Duration horizonGrace,
             ClusterPins pins) {
-        this.pins = pins;
         this.transport = transport;
         this.clock = clock;
         this.catalog = catalog;
+        this.pins = pins;
         nodeId = transport.getLocalNodeId();
         horizonGraceMicros = TimeUnit.MICROSECONDS.convert(horizonGrace);
-        coordinatorContactMicros = clock.getMicros();
-        nextPollMicros = coordinatorContactMicros;
-        table = new WatermarkTable(clock, () -> logExecutor.execute(() -> nextPollMicros = clock.getMicros()));
-        table.setCatalog(catalog, nodeId);
+        nextTickMicros = clock.getMicros();
+        table = new WatermarkTable(clock, () -> logExecutor.execute(() -> {}));
+        setCatalog(catalog);
         transport.register(Channel.CONTROL, new MessageReceiver() {
             @Override
-            public void onMessage(int senderNodeId, ByteBuffer message) {
-                switch (ControlMessage.decode(message)) {
-                    case ControlMessage.Poll poll -> logExecutor.execute(() -> answerPoll(senderNodeId, poll));
-                    case ControlMessage.Report report -> {
-                        requestNewerCatalog(senderNodeId, report.catalogVersion());
-                        if (report.leases().length > 0) {
-                            pins.mergeLeases(senderNodeId, report.leases());
-                        }
-                        table.putRemoteReport(senderNodeId, report);
-                    }
+            public void onMessage(int senderNodeId, ByteBuffer encoded) {
+                ControlMessage message = ControlMessage.decode(encoded);
+                List<NodeReport> reports = new ArrayList<>();
+                while (encoded.hasRemaining()) {
+                    reports.add(NodeReport.decode(encoded, message.offsetMicros()));
                 }
+                long receiptMicros = clock.getMicros();
+                logExecutor.execute(() -> handleMessage(senderNodeId, message, reports, receiptMicros));
             }
 
             @Override
             public void onDisconnected(int peerId) {
-                table.markDisconnected(peerId);
+                logExecutor.execute(() -> table.markDisconnected(peerId));
                 pins.onDisconnected(peerId);
             }
         });
@@ -112,111 +117,216 @@ public final class WatermarkExchange {
 
     public void setCatalog(Catalog newCatalog) {
         catalog = newCatalog;
+        topology = ReportTopology.computeFor(nodeId, List.copyOf(catalog.nodes().keySet()));
         pins.setMemberIds(catalog.nodes().keySet());
-        reports.keySet().retainAll(catalog.sources().keySet());
+        replicas.keySet().retainAll(catalog.sources().keySet());
+        relayMicros.keySet().retainAll(catalog.nodes().keySet());
         table.setCatalog(catalog, nodeId);
-        unpublishedReports.addAll(reports.values());
-        nextPollMicros = clock.getMicros();
+        unpublishedReplicas.addAll(replicas.values());
+        nextRoundMicros = clock.getMicros();
     }
 
     public void putReport(ReplicaReport report) {
-        ReplicaReport previous = reports.put(report.sourceId(), report);
+        ReplicaReport previous = replicas.put(report.sourceId(), report);
         if (!report.equals(previous)) {
-            unpublishedReports.add(report);
-            if (previous == null || report.isUrgentAfter(previous) || unsentReports.containsKey(report.sourceId())) {
-                unsentReports.put(report.sourceId(), report);
-            }
+            unpublishedReplicas.add(report);
+            hasNewState |= previous == null || report.isUrgentAfter(previous);
+            hasNewErrors |= !Objects.equals(report.error(), previous == null ? null : previous.error());
         }
     }
 
     /** Sends what is due, and returns the nanoseconds until more is. */
     public long runCycle() {
         long nowMicros = clock.getMicros();
-        if (!unpublishedReports.isEmpty()) {
-            table.putLocalReports(nodeId, unpublishedReports);
-            unpublishedReports.clear();
+        if (!unpublishedReplicas.isEmpty()) {
+            table.putLocalReports(nodeId, unpublishedReplicas);
+            unpublishedReplicas.clear();
         }
-        if (nowMicros >= nextPollMicros) {
-            nextPollMicros = nowMicros + POLL_INTERVAL_MICROS;
-            leaseEndMicros.values().removeIf(endMicros -> endMicros < nowMicros);
-            table.expireSilentPeers();
-            pins.probeGateways();
-            pollPeers(nowMicros);
+        if (nowMicros >= nextRoundMicros) {
+            nextRoundMicros = nowMicros + ROUND_MICROS;
+            startRound(nowMicros);
         }
-        if (!unsentReports.isEmpty() && nowMicros >= nextSendMicros) {
-            if (!leaseEndMicros.isEmpty()) {
-                ByteBuffer encoded = encodeReport(ControlMessage.NONE, LogEntry.NO_BYTES, unsentReports);
-                leaseEndMicros.keySet().forEach(peerId -> transport.send(peerId, Channel.CONTROL, encoded));
+        demandEndMicros = Math.max(demandEndMicros, table.getDemandEndMicros());
+        hasNewState |= wasLive != (nowMicros <= demandEndMicros);
+        boolean isTick = nowMicros >= nextTickMicros;
+        long dueMicros = nextRoundMicros;
+        for (Map.Entry<Integer, Neighbor> entry : neighbors.entrySet()) {
+            if (!isMessageDue(entry.getValue(), nowMicros)) {
+                continue;
             }
-            unsentReports.clear();
-            nextSendMicros = nowMicros
-                    + (leaseEndMicros.isEmpty()
-                            ? 0
-                            : PAUSE_MICROS_PER_PEER * (catalog.nodes().size() - 1));
+            if (!isTick) {
+                dueMicros = Math.min(dueMicros, nextTickMicros);
+                break;
+            }
+            nextTickMicros = nowMicros + TICK_MICROS_PER_NEIGHBOR * topology.maxNeighborCount();
+            holdOwnReports(nowMicros);
+            sendMessage(entry.getKey(), entry.getValue(), nowMicros);
         }
-        long dueMicros = unsentReports.isEmpty() ? nextPollMicros : Math.min(nextPollMicros, nextSendMicros);
         return TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros);
     }
 
-    private void pollPeers(long nowMicros) {
-        int rank = catalog.nodes().headMap(nodeId).size();
-        boolean coordinates = rank == 0
-                || nowMicros - coordinatorContactMicros > COORDINATOR_TIMEOUT_MICROS + rank * POLL_INTERVAL_MICROS;
-        boolean subscribes = table.isInDemand();
-        if (coordinates && pins.findDurableTimestamps() != null) {
+    private void startRound(long nowMicros) {
+        hasNewState = true;
+        hasNewErrors |= roundCount++ % ROUNDS_PER_ERROR_REPORT == 0;
+        hasRequestedCatalog = false;
+        heldReports.values().removeIf(held -> nowMicros - held.receiptMicros > WatermarkTable.SILENCE_MICROS);
+        table.expireSilentPeers();
+        pins.probeGateways();
+        updateNeighbors(nowMicros);
+        if (pins.findDurableTimestamps() != null) {
             observations.add(new Observation(nowMicros, table.computeClusterWatermark(catalog)));
             while (!observations.isEmpty()
                     && nowMicros - observations.getFirst().steadyMicros() >= horizonGraceMicros) {
                 advanceHorizon(observations.removeFirst().clusterWatermarkMicros());
             }
         }
-        if (coordinates || subscribes) {
+    }
 
-            // The coordinator's polls carry the horizon, so it omits none.
-            long renewalMicros = coordinates
-                    ? 0
-                    : Math.min(
-                            MAX_RENEWAL_MICROS,
-                            RENEWAL_MICROS_PER_NODE * catalog.nodes().size());
-            table.listPeersToPoll(nowMicros - renewalMicros, nowMicros - POLL_INTERVAL_MICROS)
-                    .forEach(peerId -> transport.send(
-                            peerId,
-                            Channel.CONTROL,
-                            ControlMessage.encode(new ControlMessage.Poll(
-                                    nowMicros,
-                                    subscribes,
-                                    coordinates,
-                                    horizonMicros,
-                                    catalog.version(),
-                                    coordinates ? pins.encodeLeases(peerId) : LogEntry.NO_BYTES))));
+    private void updateNeighbors(long nowMicros) {
+        neighbors.values().forEach(neighbor -> {
+            neighbor.isDue = true;
+            neighbor.isNeeded = false;
+            neighbor.scope = ReportTopology.Scope.OWN;
+        });
+        for (int peerId : catalog.nodes().keySet()) {
+            ReportTopology.Scope scope = topology.scopes().get(peerId);
+            boolean isSilent = peerId != nodeId
+                    && nowMicros - relayMicros.computeIfAbsent(peerId, _ -> nowMicros) > RELAY_TIMEOUT_MICROS;
+            if (scope != null || isSilent) {
+                Neighbor neighbor = neighbors.computeIfAbsent(peerId, _ -> new Neighbor());
+                neighbor.isNeeded = true;
+                neighbor.scope = Objects.requireNonNullElse(scope, ReportTopology.Scope.OWN);
+            }
+        }
+        neighbors
+                .values()
+                .removeIf(neighbor -> !neighbor.isNeeded && nowMicros - neighbor.requestMicros > REQUEST_MICROS);
+    }
+
+    private boolean isMessageDue(Neighbor neighbor, long nowMicros) {
+        boolean isLive = nowMicros <= demandEndMicros;
+        return neighbor.isDue
+                || neighbor.sentLeaseChangeCount != pins.getChangeCount()
+                || (isLive && nowMicros > neighbor.sentDemandEndMicros)
+                || (!neighbor.sentSubscription && needsChanges(neighbor, nowMicros))
+                || (isLive && neighbor.isSubscribed && (hasNewState || hasUnsentReport(neighbor)));
+    }
+
+    private boolean hasUnsentReport(Neighbor neighbor) {
+        if (neighbor.sentSequence < sequence) {
+            for (HeldReport held : heldReports.values()) {
+                if (isUnsent(held, neighbor)) {
+                    return true;
+                }
+            }
+            neighbor.sentSequence = sequence;
+        }
+        return false;
+    }
+
+    private boolean isUnsent(HeldReport held, Neighbor neighbor) {
+        return held.sequence > neighbor.sentSequence
+                && switch (neighbor.scope) {
+                    case OWN -> held.report.nodeId() == nodeId;
+                    case GROUP -> topology.groupIds().contains(held.report.nodeId());
+                    case ALL -> true;
+                };
+    }
+
+    /** An aggregator needs changes for any gateway, and another node only for itself. */
+    private boolean needsChanges(Neighbor neighbor, long nowMicros) {
+        return nowMicros <= (neighbor.scope == ReportTopology.Scope.OWN ? table.getDemandEndMicros() : demandEndMicros);
+    }
+
+    private void holdOwnReports(long nowMicros) {
+        if (hasNewErrors) {
+            hasNewErrors = false;
+            holdOwnReport(true, NodeState.encodeErrors(replicas.values()), nowMicros);
+        }
+        if (hasNewState) {
+            hasNewState = false;
+            wasLive = nowMicros <= demandEndMicros;
+            holdOwnReport(
+                    false,
+                    new NodeState(
+                                    clock.getWallMicros(),
+                                    wasLive,
+                                    table.getLocalScanCount().get(),
+                                    replicas.values())
+                            .encode(),
+                    nowMicros);
         }
     }
 
-    private void requestNewerCatalog(int peerId, long peerVersion) {
-        if (peerVersion > catalog.version() && clock.getMicros() >= nextCatalogRequestMicros) {
-            nextCatalogRequestMicros = clock.getMicros() + POLL_INTERVAL_MICROS;
+    private void holdOwnReport(boolean hasErrors, byte[] content, long nowMicros) {
+        stampMicros = Math.max(stampMicros + 1, nowMicros);
+        NodeReport report = new NodeReport(nodeId, hasErrors, clock.getOriginMicros(), stampMicros, nowMicros, content);
+        heldReports.put(report.getKey(), new HeldReport(report, ++sequence, nowMicros));
+    }
+
+    private void sendMessage(int peerId, Neighbor neighbor, long nowMicros) {
+        List<NodeReport> reports = new ArrayList<>();
+        for (HeldReport held : heldReports.values()) {
+            if (isUnsent(held, neighbor) && held.report.nodeId() != peerId) {
+                reports.add(held.report);
+            }
+        }
+        long leaseChangeCount = pins.getChangeCount();
+        boolean sendsLeases = neighbor.isDue || neighbor.sentLeaseChangeCount != leaseChangeCount;
+        neighbor.isDue = false;
+        neighbor.sentSequence = sequence;
+        neighbor.sentLeaseChangeCount = leaseChangeCount;
+        neighbor.sentDemandEndMicros = demandEndMicros;
+        neighbor.sentSubscription = needsChanges(neighbor, nowMicros);
+        ControlMessage message = new ControlMessage(
+                clock.getOriginMicros(),
+                nowMicros,
+                neighbor.offset.getIncarnation(),
+                neighbor.offset.getMicros(nowMicros),
+                catalog.version(),
+                demandEndMicros,
+                neighbor.sentSubscription,
+                neighbor.isNeeded,
+                horizonMicros,
+                sendsLeases ? pins.encodeLeases(peerId) : LogEntry.NO_BYTES);
+        transport.send(peerId, Channel.CONTROL, message.encode(reports));
+    }
+
+    private void handleMessage(int peerId, ControlMessage message, List<NodeReport> reports, long nowMicros) {
+        Neighbor neighbor = neighbors.computeIfAbsent(peerId, _ -> new Neighbor());
+        if (neighbor.offset.getIncarnation() != message.incarnation()
+                || (message.isSubscribed() && !neighbor.isSubscribed)) {
+            neighbor.isDue = true;
+            neighbor.sentSequence = 0;
+        }
+        neighbor.offset.addSample(message.incarnation(), message.sentMicros() - nowMicros, nowMicros);
+        neighbor.isSubscribed = message.isSubscribed();
+        neighbor.requestMicros = message.isRequest() ? nowMicros : neighbor.requestMicros;
+        if (message.catalogVersion() > catalog.version() && !hasRequestedCatalog) {
+            hasRequestedCatalog = true;
             CatalogExchange.requestCatalog(transport, peerId, catalog.version());
         }
+        if (message.leases().length > 0 && pins.mergeLeases(peerId, message.leases())) {
+            advanceHorizon(message.horizonMicros());
+        }
+        // Until the peer has heard from this process, the age of what it sends is unknown.
+        if (message.receiverIncarnation() == clock.getOriginMicros()) {
+            demandEndMicros = Math.max(demandEndMicros, message.demandEndMicros() + message.offsetMicros());
+            holdReports(reports, topology.scopes().containsKey(peerId), nowMicros);
+            table.putRemoteReports(reports, nowMicros);
+        }
     }
 
-    private void answerPoll(int peerId, ControlMessage.Poll poll) {
-        requestNewerCatalog(peerId, poll.catalogVersion());
-        if (poll.subscribes()) {
-            leaseEndMicros.put(peerId, clock.getMicros() + LEASE_MICROS);
+    private void holdReports(List<NodeReport> reports, boolean isRelayed, long nowMicros) {
+        for (NodeReport report : reports) {
+            HeldReport previous = heldReports.get(report.getKey());
+            if (previous == null || report.compareAge(previous.report) > 0) {
+                heldReports.put(report.getKey(), new HeldReport(report, ++sequence, nowMicros));
+            }
+            if (isRelayed) {
+                relayMicros.put(report.nodeId(), nowMicros);
+            }
         }
-        if (poll.coordinates() && peerId < nodeId) {
-            coordinatorContactMicros = clock.getMicros();
-        }
-        if (poll.coordinates() && pins.mergeLeases(peerId, poll.leases())) {
-            advanceHorizon(poll.horizonMicros());
-        }
-        transport.send(
-                peerId,
-                Channel.CONTROL,
-                encodeReport(
-                        poll.sentMicros(),
-                        poll.coordinates() ? pins.encodeLeases(peerId) : LogEntry.NO_BYTES,
-                        reports));
     }
 
     private void advanceHorizon(long candidateMicros) {
@@ -224,16 +334,5 @@ public final class WatermarkExchange {
             horizonMicros = candidateMicros;
             table.setHorizon(horizonMicros);
         }
-    }
-
-    private ByteBuffer encodeReport(long pollSentMicros, byte[] leases, SortedMap<Integer, ReplicaReport> replicas) {
-        return ControlMessage.encode(new ControlMessage.Report(
-                pollSentMicros,
-                clock.getMicros(),
-                clock.getOriginMicros(),
-                clock.getWallMicros(),
-                catalog.version(),
-                leases,
-                List.copyOf(replicas.values())));
     }
 }

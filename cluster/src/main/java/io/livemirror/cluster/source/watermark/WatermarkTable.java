@@ -7,27 +7,31 @@ import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The reports that this node has from all nodes, itself included. Thread-safe. */
+/** The reports that this node has from all nodes, itself included. They are decoded when they are read. Thread-safe. */
 public final class WatermarkTable implements ClusterWatermarks {
     /** How long after the last read this node stays subscribed. */
     private static final long DEMAND_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private static final long SUBSCRIPTION_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long SILENCE_MICROS = TimeUnit.MILLISECONDS.toMicros(700);
+    static final long SILENCE_MICROS = TimeUnit.MILLISECONDS.toMicros(700);
 
     private final SteadyClock clock;
     private final Runnable subscriptionRequest;
@@ -36,7 +40,7 @@ public final class WatermarkTable implements ClusterWatermarks {
     private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
     private final SortedMap<Integer, SourceReports> sources = new TreeMap<>();
     private long horizonMicros = ControlMessage.NONE;
-    private long medianWallOffsetMicros = ImmutableView.OLDEST_MICROS;
+    private final AtomicInteger localScanCount = new AtomicInteger();
     private int nextCatalogId;
     private long subscriptionMicros = ControlMessage.NONE;
     private volatile @Nullable ImmutableView view;
@@ -135,17 +139,13 @@ public final class WatermarkTable implements ClusterWatermarks {
         });
     }
 
-    boolean isInDemand() {
-        return clock.getMicros() <= demandEndMicros;
+    @Override
+    public AtomicInteger getLocalScanCount() {
+        return localScanCount;
     }
 
-    /** Omits the peers that have answered a poll after {@code answeredMicros} and sent a change after {@code changedMicros}. */
-    List<Integer> listPeersToPoll(long answeredMicros, long changedMicros) {
-        return computeLocked(() -> peers.entrySet().stream()
-                .filter(entry -> entry.getValue().answeredPollMicros <= Math.max(answeredMicros, subscriptionMicros)
-                        || entry.getValue().changeMicros <= changedMicros)
-                .map(Map.Entry::getKey)
-                .toList());
+    long getDemandEndMicros() {
+        return demandEndMicros;
     }
 
     void setCatalog(Catalog catalog, int localNodeId) {
@@ -155,13 +155,12 @@ public final class WatermarkTable implements ClusterWatermarks {
             catalog.sources().keySet().forEach(sourceId -> sources.computeIfAbsent(sourceId, SourceReports::new));
             for (int nodeId : List.copyOf(peers.keySet())) {
                 if (!catalog.nodes().containsKey(nodeId)) {
-                    removeReports(nodeId);
-                    peers.remove(nodeId);
+                    removeReports(nodeId, Objects.requireNonNull(peers.remove(nodeId)));
                 }
             }
             for (int nodeId : catalog.nodes().keySet()) {
                 if (nodeId != localNodeId) {
-                    peers.computeIfAbsent(nodeId, _ -> new PeerState());
+                    peers.computeIfAbsent(nodeId, _ -> new PeerState()).isDecoded = false;
                 }
             }
         });
@@ -171,46 +170,54 @@ public final class WatermarkTable implements ClusterWatermarks {
         update(() -> reports.forEach(report -> putReport(localNodeId, report)));
     }
 
-    void putRemoteReport(int nodeId, ControlMessage.Report report) {
+    void putRemoteReports(List<NodeReport> reports, long receiptMicros) {
         update(() -> {
-            PeerState peer = peers.get(nodeId);
-            if (peer == null) {
-                return;
+            for (NodeReport report : reports) {
+                PeerState peer = peers.get(report.nodeId());
+                if (peer != null) {
+                    putRemoteReport(peer, report, receiptMicros);
+                }
             }
-            peer.reachable = true;
-            peer.disconnected = false;
-            peer.contactMicros = clock.getMicros();
-            if (report.pollSentMicros() != ControlMessage.NONE) {
-                peer.addRoundTrip(report);
-                peer.wallOffsetMicros = report.wallMicros() - peer.contactMicros;
-                medianWallOffsetMicros = computeMedianWallOffset();
-                removeReports(nodeId);
-            } else {
-                peer.changeMicros = peer.contactMicros;
-            }
-            report.replicas().forEach(replica -> putReport(nodeId, replica));
         });
+    }
+
+    private static void putRemoteReport(PeerState peer, NodeReport report, long receiptMicros) {
+        if (report.hasErrors()) {
+            if (peer.errorReport == null || report.compareAge(peer.errorReport) > 0) {
+                peer.errorReport = report;
+                peer.errorsBySourceId = NodeState.decodeErrors(report.content());
+                peer.isDecoded = false;
+            }
+            return;
+        }
+        int order = peer.report == null ? 1 : report.compareAge(peer.report);
+        if (order > 0) {
+            peer.report = report;
+            peer.receiptMicros = receiptMicros;
+            peer.isDecoded = false;
+            peer.isUnreachable = false;
+        }
+        if (order >= 0) {
+            peer.confirmationMicros = receiptMicros;
+            peer.offset.addSample(report.incarnation(), report.createdMicros() - report.stampMicros(), receiptMicros);
+        }
     }
 
     void markDisconnected(int nodeId) {
         update(() -> {
             PeerState peer = peers.get(nodeId);
             if (peer != null) {
-                peer.disconnected = true;
-                peer.answeredPollMicros = ControlMessage.NONE;
-                removeReports(nodeId);
+                removeReports(nodeId, peer);
             }
         });
     }
 
-    /** Forgets the replicas of the nodes that have not answered the recent polls. */
+    /** Forgets the replicas of the nodes that have sent no recent report. */
     void expireSilentPeers() {
         long nowMicros = clock.getMicros();
         runLocked(() -> peers.forEach((nodeId, peer) -> {
-            if (peer.reachable && nowMicros - peer.contactMicros > SILENCE_MICROS) {
-                peer.reachable = false;
-                medianWallOffsetMicros = computeMedianWallOffset();
-                update(() -> removeReports(nodeId));
+            if (peer.isReachable() && nowMicros - peer.receiptMicros > SILENCE_MICROS) {
+                update(() -> removeReports(nodeId, peer));
             }
         }));
     }
@@ -243,14 +250,13 @@ public final class WatermarkTable implements ClusterWatermarks {
     private void putReport(int nodeId, ReplicaReport report) {
         SourceReports source = sources.get(report.sourceId());
         if (source != null) {
-            // A node with which no round trip has been measured is assumed to have had the same wall clock at its
-            // start.
+
             PeerState leader = peers.get(report.progress().contact().nodeId());
             long contactMicros = report.progress().contact().steadyMicros();
             source.put(
                     nodeId,
                     report,
-                    leader == null ? contactMicros : leader.convertTime(contactMicros),
+                    leader == null ? contactMicros : contactMicros + leader.offset.getMicros(leader.confirmationMicros),
                     clock.getMicros());
         }
     }
@@ -259,14 +265,35 @@ public final class WatermarkTable implements ClusterWatermarks {
     private long computeMedianWallOffset() {
         long[] offsets = LongStream.concat(
                         LongStream.of(ImmutableView.OLDEST_MICROS),
-                        peers.values().stream().filter(peer -> peer.reachable).mapToLong(peer -> peer.wallOffsetMicros))
+                        peers.values().stream().filter(PeerState::isReachable).mapToLong(peer -> peer.wallOffsetMicros))
                 .sorted()
                 .toArray();
         return offsets[offsets.length / 2];
     }
 
-    private void removeReports(int nodeId) {
+    private void removeReports(int nodeId, PeerState peer) {
+        decodeReport(nodeId, peer);
+        peer.isUnreachable = true;
         sources.values().forEach(source -> source.remove(nodeId));
+    }
+
+    private void decodeReport(int nodeId, PeerState peer) {
+        if (peer.isDecoded || peer.report == null || peer.isUnreachable) {
+            return;
+        }
+        NodeState state = NodeState.decode(peer.report.content(), peer.errorsBySourceId);
+        for (ReplicaReport replica : peer.replicas) {
+            SourceReports source = sources.get(replica.sourceId());
+            if (source != null) {
+                source.remove(nodeId);
+            }
+        }
+        peer.isDecoded = true;
+        peer.isLive = state.isLive();
+        peer.scanCount = state.scanCount();
+        peer.replicas = state.replicas();
+        peer.wallOffsetMicros = state.wallMicros() - peer.receiptMicros;
+        peer.replicas.forEach(replica -> putReport(nodeId, replica));
     }
 
     private ImmutableView publishView() {
@@ -284,7 +311,14 @@ public final class WatermarkTable implements ClusterWatermarks {
                     .mapToLong(SourceReports::getCatalogVersion)
                     .max()
                     .orElse(0);
-            current = new ImmutableView(published, horizonMicros, catalogVersion, clock, medianWallOffsetMicros);
+            Map<Integer, Integer> scanCounts = new HashMap<>();
+            peers.forEach((nodeId, peer) -> {
+                if (peer.scanCount > 0) {
+                    scanCounts.put(nodeId, peer.scanCount);
+                }
+            });
+            current = new ImmutableView(
+                    published, scanCounts, horizonMicros, catalogVersion, clock, computeMedianWallOffset());
             view = current;
         }
         return current;
@@ -294,7 +328,7 @@ public final class WatermarkTable implements ClusterWatermarks {
         lock.lock();
         try {
             long remainingNanos = SUBSCRIPTION_WAIT_NANOS;
-            while (subscribing && remainingNanos > 0 && !haveAllPeersAnswered()) {
+            while (subscribing && remainingNanos > 0 && !computeLocked(this::isCurrent)) {
                 remainingNanos = changed.awaitNanos(remainingNanos);
             }
             subscribing = false;
@@ -305,9 +339,17 @@ public final class WatermarkTable implements ClusterWatermarks {
         }
     }
 
-    private boolean haveAllPeersAnswered() {
-        return peers.values().stream()
-                .allMatch(peer -> peer.disconnected || peer.answeredPollMicros >= subscriptionMicros);
+    /** One replica of each source suffices, so that a stalled node does not delay the first query. */
+    private boolean isCurrent() {
+        IntPredicate hasAnswered = nodeId -> {
+            PeerState peer = peers.get(nodeId);
+            return peer == null || peer.isUnreachable || (peer.isLive && peer.confirmationMicros >= subscriptionMicros);
+        };
+        return peers.keySet().stream().allMatch(hasAnswered::test)
+                || (peers.keySet().stream().anyMatch(hasAnswered::test)
+                        && sources.keySet().stream()
+                                .allMatch(sourceId -> publishView().listReplicas(sourceId).stream()
+                                        .anyMatch(replica -> hasAnswered.test(replica.nodeId()))));
     }
 
     private void update(Runnable change) {
@@ -330,6 +372,7 @@ public final class WatermarkTable implements ClusterWatermarks {
     private <T> T computeLocked(Supplier<T> computation) {
         lock.lock();
         try {
+            peers.forEach(this::decodeReport);
             return computation.get();
         } finally {
             lock.unlock();

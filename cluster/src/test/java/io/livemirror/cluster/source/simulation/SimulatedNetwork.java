@@ -24,8 +24,8 @@ final class SimulatedNetwork {
     private final SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<Link, Long> lastDeliveryNanos = new HashMap<>();
-    private long controlMessageCount;
-    private long pollCount;
+    /** The control messages that each node has sent and received. */
+    final Map<Integer, Integer> controlMessageCounts = new HashMap<>();
 
     private record Link(int senderId, int receiverId) {}
 
@@ -68,14 +68,6 @@ final class SimulatedNetwork {
         blockedLinks.clear();
     }
 
-    long getControlMessageCount() {
-        return controlMessageCount;
-    }
-
-    long getPollCount() {
-        return pollCount;
-    }
-
     long drawDelayNanos() {
         return 20_000 + scheduler.random.nextLong(maximumDelayNanos);
     }
@@ -103,9 +95,10 @@ final class SimulatedNetwork {
         @Override
         public void send(int receiverId, Channel channel, ByteBuffer... parts) {
             Link link = new Link(nodeId, receiverId);
-            controlMessageCount += channel == Channel.CONTROL ? 1 : 0;
-            // The second byte of a control message says whether it is a poll.
-            pollCount += channel == Channel.CONTROL && parts[0].get(1) != 0 ? 1 : 0;
+            if (channel == Channel.CONTROL) {
+                controlMessageCounts.merge(nodeId, 1, Integer::sum);
+                controlMessageCounts.merge(receiverId, 1, Integer::sum);
+            }
             if (blockedLinks.contains(link) || scheduler.drawChance(lossProbability)) {
                 return;
             }

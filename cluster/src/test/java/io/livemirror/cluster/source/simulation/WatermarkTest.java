@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lag, the horizon, and the traffic that spreads them. */
 class WatermarkTest {
@@ -171,7 +172,7 @@ class WatermarkTest {
     }
 
     @Test
-    void horizonAdvancesWithoutItsCoordinator() {
+    void horizonAdvancesWithoutOneNode() {
         try (SimulatedCluster cluster = startCluster()) {
             cluster.getNode(1).kill();
             cluster.scheduler.runFor(3 * Scheduler.SECOND);
@@ -184,32 +185,58 @@ class WatermarkTest {
     }
 
     @Test
-    void idleTrafficIsLinearInTheNodeCount() {
-        int nodeCount = 30;
-        try (SimulatedCluster cluster = new SimulatedCluster(1, nodeCount)) {
-            IntStream.range(0, nodeCount).forEach(_ -> cluster.createSource());
-            cluster.scheduler.runFor(2 * Scheduler.SECOND);
-            long startCount = cluster.network.getControlMessageCount();
+    void restartedNodeLearnsTheLeasesOfAPausedNodeFromAnother() {
+        try (SimulatedCluster cluster = startCluster()) {
+            cluster.getNode(1).process.pause();
+            cluster.getNode(3).kill();
+            cluster.getNode(3).start();
             cluster.scheduler.runFor(Scheduler.SECOND);
-
-            assertThat(cluster.network.getControlMessageCount() - startCount).isBetween(1L, 22L * nodeCount);
+            assertThat(cluster.getNode(3).process.sourceNode.getPins().findDurableTimestamps())
+                    .isEmpty();
         }
     }
 
     @Test
-    void gatewaysOfALargeClusterRarelyPollNodesThatReportChanges() {
-        int nodeCount = 36;
+    void idleMemberExchangesOnlyWithItsAggregators() {
+        int nodeCount = 30;
         try (SimulatedCluster cluster = new SimulatedCluster(1, nodeCount)) {
-            IntStream.range(0, nodeCount / 2).forEach(_ -> cluster.addSender());
+            IntStream.range(0, nodeCount).forEach(_ -> cluster.createSource());
+            cluster.scheduler.runFor(3 * Scheduler.SECOND);
+            cluster.network.controlMessageCounts.clear();
+            cluster.scheduler.runFor(Scheduler.SECOND);
+            assertThat(cluster.network.controlMessageCounts.get(nodeCount)).isBetween(36, 44);
+            assertThat(cluster.network.controlMessageCounts.values()).allMatch(count -> count <= 200);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 36})
+    void trafficIsBoundedAndNoNodeIsOnEveryPath(int nodeCount) {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, nodeCount)) {
+            cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
+            for (int firstId = 3; firstId + 2 < nodeCount; firstId += 3) {
+                cluster.moveSource(cluster.addSender().sourceId, List.of(firstId, firstId + 1, firstId + 2));
+            }
+            cluster.waitUntil("the sources have leaders", cluster::isSettled);
             cluster.nodes.forEach(
                     node -> node.process.sourceNode.getWatermarks().noteDemand());
-            cluster.scheduler.runFor(Scheduler.SECOND / 2);
-            long startCount = cluster.network.getPollCount();
-            cluster.scheduler.runFor(Scheduler.SECOND);
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            cluster.network.controlMessageCounts.clear();
 
-            assertThat(cluster.network.getPollCount() - startCount).isBetween(1L, 6L * nodeCount * nodeCount);
+            // Nodes 1 and 2 are the aggregators of the first source's replicas.
+            cluster.getNode(1).process.pause();
+            for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
+                cluster.scheduler.runFor(10 * Scheduler.MILLISECOND);
+                assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(nodeCount)))
+                        .isLessThan(LIMIT_MICROS);
+            }
+            assertThat(cluster.network.controlMessageCounts.values()).allMatch(count -> count <= 4_000);
+            assertThat(cluster.network.controlMessageCounts.get(nodeCount)).isLessThan(1_000);
+
+            cluster.getNode(2).process.pause();
+            cluster.scheduler.runFor(Scheduler.SECOND);
             assertThat(cluster.snapshotChecker.computeLagMicros(cluster.getNode(nodeCount)))
-                    .isLessThan(100_000);
+                    .isLessThan(LIMIT_MICROS);
         }
     }
 
