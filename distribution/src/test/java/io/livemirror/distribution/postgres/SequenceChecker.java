@@ -193,14 +193,14 @@ final class SequenceChecker {
     private List<String> listItems(String table, Map<String, String> shardColumns, String column, String type)
             throws SQLException {
         List<String> versions = listVersions(shardColumns.keySet(), column);
-        String cast = type.matches("(numeric|timestamp).*") ? "::" + type : "";
-        List<String> items = new ArrayList<>(versions.stream()
-                .map(version -> version
-                        + (shardColumns.get(version).regionMatches(0, type, 0, 7)
-                                        || shardColumns.get(version).contains("int")
-                                ? cast
-                                : ""))
-                .toList());
+        List<String> items = new ArrayList<>();
+        for (String version : versions) {
+            String conversion = shardColumns.get(version) + " to " + type;
+            boolean isWidened = conversion.matches(
+                            "numeric.* to numeric\\(.*\\)|timestamp without time zone to timestamp with time zone")
+                    && !conversion.contains("[]");
+            items.add(isWidened ? version + "::" + type : version);
+        }
         if (looksNew(removeVersion(table), shardColumns.keySet(), column)) {
             String expression = Sql.queryRows(
                             mirror,

@@ -93,6 +93,18 @@ class ShardMigrationTest extends TwoShardTestBase {
     }
 
     @Test
+    void columnIsReplacedWithoutALoadInTheMiddleOfATransaction() throws Exception {
+        runWithoutLoads(() -> {
+            shard.execute("ALTER TABLE item ADD cents int", "UPDATE item SET cents = amount * 100");
+            assertEqualNow(shard, "TABLE item");
+            shard.execute(
+                    "UPDATE item SET cents = 1 WHERE id = 1",
+                    "INSERT INTO person VALUES (2); ALTER TABLE item DROP amount; ALTER TABLE item RENAME cents TO amount; UPDATE item SET amount = 2 WHERE id = 2");
+            assertAllEqualNow("SELECT id, amount FROM item");
+        });
+    }
+
+    @Test
     void differentTypeFailsOnlyItsColumnUntilTheLastShardMigrates() throws Exception {
         cluster.execute("CREATE ROLE reader; GRANT SELECT ON item TO reader");
         shard.execute("ALTER TABLE item ALTER amount TYPE text");

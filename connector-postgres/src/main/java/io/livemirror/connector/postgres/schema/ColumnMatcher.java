@@ -51,6 +51,7 @@ final class ColumnMatcher {
         listUnmatched().forEach(column -> claimColumn(column, getPreviousId(column)));
         table.columns().forEach(this::followFormerName);
         listUnmatched().forEach(this::addColumn);
+        table.columns().forEach(this::hideUntilRenamed);
         return columnIds;
     }
 
@@ -109,6 +110,7 @@ final class ColumnMatcher {
         for (int columnId : candidates) {
             // Taking over a column that only this source's other column filled would rewrite its rows for nothing.
             if (previous == null
+                    || !previous.isLoaded()
                     || !previous.columnIds().containsValue(columnId)
                     || mirrored.definition.schema().keyColumnIds().contains(columnId)
                     || peerIds.contains(columnId)
@@ -148,12 +150,22 @@ final class ColumnMatcher {
         }
         int columnId = mirrored.addHiddenColumn(column.type(), formatMissingValue(column, column.type()));
         columnIds.put(column.number(), columnId);
+    }
+
+    /** A shard that has not renamed the column yet has its values, but in another mirrored column. */
+    private void hideUntilRenamed(PublishedColumn column) {
         int previousId = getPreviousId(column);
-        // A shard that has not renamed the column yet has its values, but in another mirrored column.
-        mirrored.origin.bindings.replaceAll((_, binding) -> previousId == 0 || binding.findColumn(previousId) == null
-                ? binding
-                : binding.withReleasedColumnIds(Stream.concat(binding.releasedColumnIds().stream(), Stream.of(columnId))
-                        .collect(Collectors.toSet())));
+        int columnId = columnIds.getOrDefault(column.number(), 0);
+        if (previousId != 0 && previousId != columnId) {
+            mirrored.origin.bindings.replaceAll((_, binding) -> {
+                TableBinding.Column old = binding.findColumn(previousId);
+                return old == null || old.name().equals(column.name()) || binding.findColumn(columnId) != null
+                        ? binding
+                        : binding.withReleasedColumnIds(
+                                Stream.concat(binding.releasedColumnIds().stream(), Stream.of(columnId))
+                                        .collect(Collectors.toSet()));
+            });
+        }
     }
 
     private List<PublishedColumn> listUnmatched() {

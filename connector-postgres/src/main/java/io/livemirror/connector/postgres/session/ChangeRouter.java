@@ -105,6 +105,7 @@ final class ChangeRouter {
                 .flatMap(oid -> tables.findTables(oid.intValue()).stream())
                 .distinct()
                 .toList()) {
+            table.changeLsn = tables.getStreamLsn();
             Set<Long> streamedOids = table.mapping.source().getStreamedOids();
             if (table.load != null) {
                 // The load's lock keeps a TRUNCATE out while it copies, so this one is nearly always in its snapshot.
@@ -158,6 +159,7 @@ final class ChangeRouter {
         } else if (table.mapping.isLoaded() && decoder != null) {
             try {
                 if (prepareRemovedRanges(table, decoder, type, body)) {
+                    table.changeLsn = tables.getStreamLsn();
                     decoder.decodeChange(type, body, tables.log.getTransaction());
                 }
             } catch (LivemirrorException exception) {
@@ -181,7 +183,7 @@ final class ChangeRouter {
             }
             boolean followsRemoval = tables.getStreamLsn() >= removed.lsn();
             if (followsRemoval
-                    && (tables.getHeartbeatMicros() >= removed.fromMicros() || tables.exposeTransactions())) {
+                    && (tables.getHeartbeatMicros() >= removed.fromMicros() || tables.exposeChanges(table))) {
                 // The mask cannot tell new rows from old ones, so the old ones must go now.
                 tables.purger.deleteRows(table, removed.condition());
                 tables.finishRange(table, removed);

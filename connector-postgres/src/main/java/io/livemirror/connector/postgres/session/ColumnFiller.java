@@ -61,7 +61,8 @@ final class ColumnFiller implements ColumnFill.Preparer {
 
     private Optional<Rows> readRows(Request request) {
         TableDefinition table = context.catalogs().getCatalog().tables().get(request.tableId);
-        if (table == null || !tables.exposeTransactions()) {
+        FollowedTable followed = tables.findMirroredTable(request.tableId);
+        if (table == null || followed == null || !tables.exposeChanges(followed)) {
             return Optional.empty();
         }
         TableSchema schema = table.schema();

@@ -24,6 +24,9 @@ final class FollowedTable {
     @Nullable
     String columnProblem;
 
+    /** The stream's position at the last change of its rows. */
+    long changeLsn;
+
     private long retryDelayNanos;
     private long retryNanos = System.nanoTime();
 

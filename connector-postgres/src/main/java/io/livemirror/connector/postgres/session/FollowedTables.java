@@ -63,6 +63,7 @@ final class FollowedTables {
     private long heartbeatRevision;
     private long heartbeatMicros;
     private long streamLsn;
+    private long transactionMicros;
     private long latestMicros;
     /** No lower than the timestamp of any committed transaction, or 0 until that is known. */
     private long committedMicros;
@@ -136,6 +137,14 @@ final class FollowedTables {
         return tablesByOid.getOrDefault(oid, List.of());
     }
 
+    @Nullable
+    FollowedTable findMirroredTable(int tableId) {
+        return tablesByName.values().stream()
+                .filter(table -> table.mapping.tableId() == tableId)
+                .findFirst()
+                .orElse(null);
+    }
+
     Map<Integer, Map<Long, Long>> getFileNodesByOid() {
         Map<Integer, Map<Long, Long>> fileNodes = new HashMap<>();
         tablesByName
@@ -148,12 +157,13 @@ final class FollowedTables {
     /** Prepares for the transaction or the heartbeat at {@code lsn} with the timestamp {@code micros}. */
     void advanceTo(long lsn, long micros) {
         streamLsn = lsn;
+        transactionMicros = micros;
         if (latestMicros == 0) {
             // An earlier session can have saved transactions after its last heartbeat.
             committedMicros = micros - 1;
         }
         if (lsn >= nextPurgeLsn) {
-            exposeTransactions();
+            tablesByName.values().forEach(this::exposeChanges);
             tablesByName.values().forEach(table -> purger.completePurges(table, lsn));
             updateStatus();
         }
@@ -172,12 +182,17 @@ final class FollowedTables {
         return true;
     }
 
-    /** Lets queries see all that has been written, or returns false if that is not possible now. */
-    boolean exposeTransactions() {
-        if (log.isInTransaction() || committedMicros == 0) {
+    /** Lets queries see all changes to {@code table} so far, or returns false if that is not possible now. */
+    boolean exposeChanges(FollowedTable table) {
+        if (committedMicros == 0
+                || (log.isInTransaction() && (table.changeLsn == streamLsn || committedMicros >= transactionMicros))) {
             return false;
         }
-        if (committedMicros > heartbeatMicros) {
+        if (log.isInTransaction()) {
+            // The start of a transaction advances the watermark to just before its timestamp.
+            log.getTransaction().flush();
+            heartbeatMicros = Math.max(heartbeatMicros, committedMicros);
+        } else if (committedMicros > heartbeatMicros) {
             advanceWatermark(committedMicros);
             log.setTimestamp(getNextMicros());
         }
@@ -321,6 +336,7 @@ final class FollowedTables {
             }
             if (table.schema != null && !result.fills().isEmpty()) {
                 try {
+                    table.changeLsn = streamLsn;
                     filler.applyFills(table.schema, result.fills());
                 } catch (LivemirrorException exception) {
                     failTable(table, exception.getMessage());
