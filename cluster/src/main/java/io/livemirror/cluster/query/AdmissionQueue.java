@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
  * more expensive ones. Within a class, cheaper queries overtake for a bounded time. Thread-safe.
  */
 final class AdmissionQueue {
-    /** A query lets later, cheaper ones go first for this many times its own cost. */
-    private static final int OVERTAKING_FACTOR = 10;
+    /** A query lets a later one of half its cost go first for this long. */
+    private static final long DELAY_PER_DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final int maxRunningCount;
     private final List<CostClass> classes;
@@ -54,7 +54,9 @@ final class AdmissionQueue {
         private volatile boolean isGranted;
 
         private Permit(long expectedCostNanos, LongSupplier measuredCostNanos, Runnable grantListener) {
-            deadlineNanos = System.nanoTime() + OVERTAKING_FACTOR * expectedCostNanos;
+            deadlineNanos = System.nanoTime()
+                    + DELAY_PER_DOUBLING_NANOS
+                            * (Long.SIZE - Long.numberOfLeadingZeros(TimeUnit.NANOSECONDS.toMillis(expectedCostNanos)));
             costClass = findClass(expectedCostNanos);
             this.measuredCostNanos = measuredCostNanos;
             this.grantListener = grantListener;
@@ -75,7 +77,8 @@ final class AdmissionQueue {
         // Expensive queries are parallel, so a few keep all cores busy, and more would only divide the memory.
         classes = List.of(
                 new CostClass(5, maxRunningCount, 1),
-                new CostClass(100, Math.max(4, threadCount / 3), 1),
+                new CostClass(20, Math.max(4, threadCount / 2), 1),
+                new CostClass(100, Math.max(2, threadCount / 4), QueryService.TICKS_PER_SECOND),
                 new CostClass(Long.MAX_VALUE, Math.max(2, threadCount / 8), 2 * QueryService.TICKS_PER_SECOND));
     }
 

@@ -7,6 +7,7 @@ import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.scheduler.QueryScheduler;
@@ -14,6 +15,7 @@ import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +32,11 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryService.class);
 
+    /** A younger snapshot retains too little to be worth a failed query. */
+    private static final Duration MIN_REVOKED_PIN_AGE = Duration.ofSeconds(10);
+
     private final QueryNode node;
+    private int fullDiskTickCount;
     private final GatewayQuery.Services services;
     private final FragmentWorker worker;
     // Separate queues keep a burst of scans from delaying dashboards.
@@ -141,10 +147,20 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             worker.onTick();
             freshAdmission.onTick();
             defaultAdmission.onTick();
-            node.scheduler().adjustSlotCounts(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+            node.scheduler().adjustSlotCounts();
+            revokePinIfDiskIsFull();
         } catch (RuntimeException | OutOfMemoryError e) {
             // Escaping would end the schedule, and with it every lease and timeout.
             LOGGER.error("the query timer failed", e);
+        }
+    }
+
+    /** Gives up one old snapshot at a time, and then waits for the files that only it kept to be deleted. */
+    private void revokePinIfDiskIsFull() {
+        fullDiskTickCount =
+                node.options().spillSpace().getDisk().hasRoomFor(DiskSpace.Use.PINS) ? 0 : fullDiskTickCount + 1;
+        if (fullDiskTickCount % TICKS_PER_SECOND == 1) {
+            node.pins().revokeOldestPin(MIN_REVOKED_PIN_AGE);
         }
     }
 

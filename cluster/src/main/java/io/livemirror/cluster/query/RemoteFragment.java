@@ -127,18 +127,20 @@ final class RemoteFragment {
         group.signalIfReady();
     }
 
-    void onTick(long tick, long lastMessageTick) {
+    /** Returns whether the fragment has run long enough to be polled. */
+    boolean onTick(long tick, long lastMessageTick) {
         if (tick - Math.max(startTick, lastMessageTick) > timeoutTicks) {
             onFailure(FragmentFailure.createUnavailable(
                     nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
         } else if (tick - startTick > 1) {
-            sendPoll();
             group.releaseDeferredResults();
             group.signalIfReady();
+            return isRunning();
         }
+        return false;
     }
 
-    private synchronized void sendPoll() {
+    synchronized void sendPoll() {
         if (isRunning()) {
             MessageType.POLL.sendValues(transport, nodeId, id, allowedBytes);
         }
@@ -170,7 +172,7 @@ final class RemoteFragment {
         }
     }
 
-    private boolean isRunning() {
+    private synchronized boolean isRunning() {
         return !isComplete && failure == null;
     }
 

@@ -2,6 +2,7 @@ package io.livemirror.cluster.query;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The fragments that this gateway is running on other nodes. It routes their messages and detects failed nodes. */
 final class RemoteFragments {
+    private static final int MAX_FREQUENT_POLLS_PER_NODE = 8;
+    private static final int RARE_POLL_TICKS = 2 * QueryService.TICKS_PER_SECOND;
     private static final int MAX_WARM_UP_FRAGMENTS = 8;
     private static final int WARM_UP_TIMEOUT_TICKS = 10 * QueryService.TICKS_PER_SECOND;
 
@@ -90,10 +93,15 @@ final class RemoteFragments {
     void onTick() {
         long tick = tickCount.incrementAndGet();
         closeEndedWarmUpFragments();
-        fragments
-                .values()
-                .forEach(fragment -> fragment.onTick(
-                        tick, getLastMessageTick(fragment.getNodeId()).get()));
+        Map<Integer, Integer> pollCounts = new HashMap<>();
+        for (RemoteFragment fragment : fragments.values()) {
+            // A few polls show that a node is alive. Hundreds of open cursors need only their leases renewed.
+            if (fragment.onTick(tick, getLastMessageTick(fragment.getNodeId()).get())
+                    && (pollCounts.merge(fragment.getNodeId(), 1, Integer::sum) <= MAX_FREQUENT_POLLS_PER_NODE
+                            || (fragment.getId() + tick) % RARE_POLL_TICKS == 0)) {
+                fragment.sendPoll();
+            }
+        }
     }
 
     private synchronized void closeEndedWarmUpFragments() {

@@ -27,6 +27,10 @@ public final class SpillSpace {
         return directory;
     }
 
+    public DiskSpace getDisk() {
+        return disk;
+    }
+
     public long getUsedBytes() {
         return usedBytes.get();
     }

@@ -17,8 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * many slots as its {@link SlotThrottle} finds idle cores for.
  */
 public final class QueryScheduler implements AutoCloseable {
-    private static final int MIN_FOREGROUND_SLOT_DIVISOR = 8;
-    private static final int MIN_BACKGROUND_SLOT_DIVISOR = 16;
+    private static final int MIN_SLOT_DIVISOR = 8;
 
     /** The threads that are in {@link QueryTask#waitForConsumer}. */
     final AtomicInteger suspendedThreadCount = new AtomicInteger();
@@ -33,6 +32,8 @@ public final class QueryScheduler implements AutoCloseable {
     final SlotPool background;
 
     private final int slotCount;
+    private final IdleCores idleCores = new IdleCores();
+    private long adjustedNanos = System.nanoTime();
     private final AtomicInteger createdThreadCount = new AtomicInteger();
     // A new thread inherits the OS priority of the thread that starts it, and starting one must not stall a network
     // thread. After this executor is shut down, the caller starts the thread.
@@ -48,8 +49,8 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        foreground = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR), this::startThread);
-        background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_BACKGROUND_SLOT_DIVISOR), this::startThread);
+        foreground = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_SLOT_DIVISOR), this::startThread);
+        background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_SLOT_DIVISOR), this::startThread);
         suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);
         threadStarter.prestartCoreThread();
     }
@@ -64,9 +65,12 @@ public final class QueryScheduler implements AutoCloseable {
     }
 
     /** Adapts the pools to the machine's load. One thread calls it about ten times a second. */
-    public void adjustSlotCounts(long elapsedNanos) {
+    public void adjustSlotCounts() {
+        long elapsedNanos = System.nanoTime() - adjustedNanos;
+        adjustedNanos += elapsedNanos;
+        double idleFraction = idleCores.measureIdleFraction(elapsedNanos);
         for (SlotPool pool : List.of(foreground, background)) {
-            pool.setSlotCount(pool.throttle.computeSlotCount(pool.getSlotCount(), elapsedNanos));
+            pool.setSlotCount(pool.throttle.computeSlotCount(pool.getSlotCount(), elapsedNanos, idleFraction));
         }
     }
 

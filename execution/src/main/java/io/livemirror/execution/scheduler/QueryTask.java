@@ -33,12 +33,13 @@ public final class QueryTask {
 
     private static final int STREAM_BUFFER_DIVISOR = 4;
     private static final long MAX_FRESH_FOREGROUND_MILLIS = 200;
+    private static final long FOREGROUND_DELAY_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** Foreground helpers compete with replay, so one query occupies at most this fraction of the slots. */
     private static final int FOREGROUND_SLOT_DIVISOR = 3;
 
     private static final long[] LEVEL_END_MILLIS = {5, 50, 1_000, 10_000};
     // The steps exceed a round of all waiting scans, or the order would degenerate to that of arrival under load.
-    private static final long[] FRESH_DELAY_MILLIS = {0, 50, 65, 1_500, 2_000};
+    private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 1_500, 2_000};
     private static final long[] DEFAULT_DELAY_MILLIS = {2, 500, 1_500, 2_000, 2_500};
 
     /** Ordinary scans are at this level. The oldest goes first, because alternating would make all of them finish late. */
@@ -271,7 +272,8 @@ public final class QueryTask {
     boolean mayAddHelper(int helperCount) {
         SlotPool pool = getHelperPool();
         boolean hasCapacity = pool == scheduler.foreground
-                ? helperCount + 1 < Math.ceilDiv(scheduler.getSlotCount(), FOREGROUND_SLOT_DIVISOR)
+                ? pool.getWaitingCount() == 0
+                        && helperCount + 1 < Math.ceilDiv(scheduler.getSlotCount(), FOREGROUND_SLOT_DIVISOR)
                 : hasFreshnessLimit || pool.getWaitingCount() < 2 * pool.getSlotCount();
         return hasCapacity && (!isStreaming || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
     }
@@ -295,6 +297,17 @@ public final class QueryTask {
             }
             thread.pool.acquireSlot(this, thread);
         }
+    }
+
+    /**
+     * Returns the delay of a request in {@code pool}. In the foreground each doubling of the CPU time adds more than a round of
+     * all waiting dashboards takes, so that the cheapest queries go first under any overload.
+     */
+    long getDelayNanos(SlotPool pool, long nowNanos) {
+        long levelCount = runNanos.get() / TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[0]);
+        return pool == scheduler.foreground && levelCount > 0
+                ? FOREGROUND_DELAY_STEP_NANOS * (Long.SIZE - Long.numberOfLeadingZeros(levelCount))
+                : getDelayNanos(nowNanos);
     }
 
     /** Returns how long this task's requests may wait behind newer ones. It grows with the task's CPU time. */

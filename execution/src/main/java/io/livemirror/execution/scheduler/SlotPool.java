@@ -118,7 +118,7 @@ final class SlotPool {
         if (first == null || first.task == task) {
             return false;
         }
-        long delayNanos = task.getDelayNanos(nowNanos);
+        long delayNanos = task.getDelayNanos(this, nowNanos);
         boolean mayPreempt = first.delayNanos < delayNanos || nowNanos - thread.sliceStartNanos > TIME_SLICE_NANOS;
         return mayPreempt && first.deadlineNanos - nowNanos < delayNanos;
     }

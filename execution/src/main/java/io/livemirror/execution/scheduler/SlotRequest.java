@@ -9,7 +9,7 @@ final class SlotRequest {
     final @Nullable Runnable body;
     final @Nullable QueryThread thread;
     final long delayNanos;
-    /** The arrival time plus the task's {@linkplain QueryTask#getDelayNanos delay}, on {@link System#nanoTime}. */
+    /** The arrival time plus the task's {@linkplain QueryTask#getDelayNanos(SlotPool, long) delay}, on {@link System#nanoTime}. */
     final long deadlineNanos;
 
     SlotRequest(SlotPool pool, QueryTask task, @Nullable Runnable body, @Nullable QueryThread thread) {
@@ -18,7 +18,7 @@ final class SlotRequest {
         this.body = body;
         this.thread = thread;
         long nowNanos = System.nanoTime();
-        delayNanos = task.getDelayNanos(nowNanos);
+        delayNanos = task.getDelayNanos(pool, nowNanos);
         deadlineNanos = nowNanos + delayNanos;
     }
 }

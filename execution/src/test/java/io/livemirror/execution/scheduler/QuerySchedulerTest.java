@@ -159,16 +159,18 @@ final class QuerySchedulerTest {
         for (int tick = 0; tick < 9; tick++) {
             int slotCount = slotCounts.getLast();
             throttle.recordUsage(60L * slotCount, tick < 7 ? 40L * slotCount : 1);
-            slotCounts.add(throttle.computeSlotCount(slotCount, 100));
+            slotCounts.add(throttle.computeSlotCount(slotCount, 100, 0));
         }
-        assertThat(slotCounts).containsExactly(16, 12, 9, 6, 4, 4, 4, 4, 5, 6);
+        assertThat(slotCounts).containsExactly(16, 12, 9, 7, 5, 4, 4, 4, 5, 6);
     }
 
     @Test
-    void throttleSparesAPoolThatIsNearlyIdle() {
+    void throttleKeepsSlotsWhileThePoolOrTheMachineIsIdle() {
         SlotThrottle throttle = new SlotThrottle(4, 16);
         throttle.recordUsage(50, 50);
-        assertThat(throttle.computeSlotCount(16, 100)).isEqualTo(16);
+        assertThat(throttle.computeSlotCount(16, 100, 0)).isEqualTo(16);
+        throttle.recordUsage(800, 800);
+        assertThat(throttle.computeSlotCount(16, 100, 0.3)).isEqualTo(16);
     }
 
     @Test
