@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Parses the date, time and timestamp spellings that PostgreSQL accepts with {@code DateStyle = 'ISO, MDY'}. */
 final class DateTimeParser {
     private static final Pattern TOKEN = Pattern.compile("""
-            [\\s,(){}"\\[\\]]*+(?:
+            \\s*+(?:
               t?(?<time>(?<hour>\\d++):(?<minute>\\d++)(?::(?<second>\\d++))?(?<fraction>\\.\\d*+)?)
             | (?<date>(?:\\d++|[a-z]{3,9}+)(?<separator>[-/.])(?:\\d++|[a-z]{3,9}+)\\k<separator>\\d++|\\d++-[a-z]{3,9}+)
             | (?<compact>t)?(?<number>\\d++)(?<numberFraction>\\.\\d++)?
             | (?<sign>[+-])\\s*+(?<offset>\\d++)(?::(?<offsetMinute>\\d++)(?::(?<offsetSecond>\\d++))?)?
             | (?<zone>[a-z_]++/[a-z0-9_/+-]++|(?:utc|gmt)[+-][\\d:]++)
             | (?<word>[a-z]++)\\.?
-            )[\\s,(){}"\\[\\]]*+""", Pattern.COMMENTS);
+            )\\s*+""", Pattern.COMMENTS);
+    private static final Pattern PUNCTUATION = Pattern.compile("[,(){}\"\\[\\]]");
     private static final int MAX_TEXT_LENGTH = 128;
     private static final long UNSET = -1;
 
@@ -50,12 +51,18 @@ final class DateTimeParser {
         return value != IsoTimestampParser.NOT_ISO ? value : new DateTimeParser(kind, text).parseValue(sessionZone);
     }
 
+    /** Returns {@code text} in lower case, without the punctuation that only separates the fields of a date or an interval. */
+    static String normalizeText(String text) {
+        return TextFormat.trimWhitespace(PUNCTUATION.matcher(text).replaceAll(" "))
+                .toLowerCase(Locale.ROOT);
+    }
+
     private long parseValue(ZoneId sessionZone) {
-        String lowerText = TextFormat.trimWhitespace(text).toLowerCase(Locale.ROOT);
+        String lowerText = normalizeText(text);
         if (lowerText.length() > MAX_TEXT_LENGTH) {
             throw createInvalidSyntax();
         }
-        if (kind == TypeKind.TIME ? lowerText.equals("allballs") : lowerText.equals("epoch")) {
+        if (lowerText.equals(kind == TypeKind.TIME ? "allballs" : "epoch")) {
             return 0;
         }
         if (kind != TypeKind.TIME && lowerText.matches("[+-]?infinity")) {

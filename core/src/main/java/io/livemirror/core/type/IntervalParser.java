@@ -5,7 +5,6 @@ import io.livemirror.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -43,7 +42,7 @@ public final class IntervalParser {
 
     /** Parses the literal {@code INTERVAL 'text' firstField TO lastField}, and drops what is below the last field. */
     public static Interval parse(String text, TimeUnit firstField, TimeUnit lastField) {
-        String trimmed = TextFormat.trimWhitespace(text).toLowerCase(Locale.ROOT);
+        String trimmed = DateTimeParser.normalizeText(text);
         if (trimmed.matches("[+-]?infinity")) {
             return Interval.ofInfinity(trimmed.startsWith("-") ? -1 : 1);
         }

@@ -90,8 +90,7 @@ public final class TextFormat {
             }
         }
         return switch (type.kind()) {
-            case TEXT, VARCHAR, NAME, JSON, JSONB, CITEXT, INET, CIDR, ENUM, OPAQUE ->
-                Values.copyBytes(vector, rowIndex);
+            case TEXT, VARCHAR, NAME, JSON, JSONB, CITEXT, INET, CIDR, ENUM -> Values.copyBytes(vector, rowIndex);
             default ->
                 formatObject(type, Values.read(type, vector, rowIndex), zone).getBytes(UTF_8);
         };
@@ -112,6 +111,7 @@ public final class TextFormat {
                         .toString();
             case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
             case JSONB -> ((JsonValue) value).format();
+            case OPAQUE -> OpaqueType.formatValue(type, (String) value, zone);
             case JSONPATH -> throw LivemirrorException.createUnsupported("the output of a jsonpath value");
             case MONEY -> MoneyFormat.fromType(type).formatAmount((Money) value);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> ((ObjectIdentifier) value).name();

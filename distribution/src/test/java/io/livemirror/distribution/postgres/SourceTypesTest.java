@@ -64,6 +64,10 @@ class SourceTypesTest extends MirrorTestBase {
                 SELECT id, r.* FROM orders, jsonb_to_recordset(items) AS r(sku varchar(3), n numeric(4,1), tags text[], absent date)
                 SELECT id, sum(n) FROM orders LEFT JOIN LATERAL json_to_recordset(items::json) AS (n int) ON true GROUP BY id
                 SELECT id, r.* FROM orders, jsonb_to_record(items->0) r(sku jsonb, "tags" text)
+                SELECT id, jsonb_path_query_first(items, '$[*].sku'::jsonpath) FROM orders
+                SELECT typname, typreceive FROM pg_type WHERE (typreceive != 0 OR typsend != 0) AND typreceive::text != 'array_recv' AND typname ~ '^_?(money|status|int8|jsonb)$'
+                SELECT '{1.5}'::interval, '{infinity}'::date, '{"2027-01-06 10:00"}'::timestamp
+                SELECT counts[1 / (id - 3)][1] FROM orders
                 SELECT enumlabel FROM pg_enum WHERE enumtypid = 'status'::regtype
                 SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = 'orders'::regclass AND attname IN ('history', 'period', 'parts')
                 SELECT data_type, udt_name FROM information_schema.columns WHERE table_name = 'orders' AND column_name IN ('status', 'tags', 'period')""");
@@ -91,6 +95,21 @@ class SourceTypesTest extends MirrorTestBase {
                 "period || 'x'",
                 "(SELECT period INTERSECT ALL SELECT period)")) {
             assertUnsupported("SELECT " + item + " FROM orders");
+        }
+    }
+
+    @Test
+    void timestampRangesFollowTheSessionsTimeZone() throws Exception {
+        shard.execute(
+                "CREATE TABLE stay (id int PRIMARY KEY, period tstzrange, periods tstzrange[]); INSERT INTO stay SELECT 1, r, ARRAY[r] FROM tstzrange('2027-01-06 23:00:00.5+00', 'infinity') r");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE stay");
+        try (Connection source = shard.connect();
+                Connection mirror = cluster.connect(1)) {
+            Sql.execute(source, "SET TIME ZONE 'Asia/Kolkata'");
+            Sql.execute(mirror, "SET TIME ZONE 'Asia/Kolkata'");
+            String query = "SELECT *, period::text FROM stay";
+            assertThat(Sql.queryRows(mirror, query)).isEqualTo(Sql.queryRows(source, query));
         }
     }
 
@@ -172,8 +191,6 @@ class SourceTypesTest extends MirrorTestBase {
                     cursor.execute(f"SELECT {sys.argv[1]} FROM orders ORDER BY id")
                     table = cursor.fetch_arrow_table()
                     print(table.schema.types, table.to_pylist())
-                    cursor.execute("SELECT name FROM orders WHERE id = $1", (2,))
-                    print(cursor.fetchall(), connection.adbc_get_table_schema("orders").names)
                     catalogs = connection.adbc_get_objects(table_name_filter="orders", db_schema_filter="public").read_all().to_pylist()
                     print([len(table["table_columns"]) for catalog in catalogs for schema in catalog["catalog_db_schemas"]
                            for table in schema["db_schema_tables"]])""";
@@ -182,8 +199,10 @@ class SourceTypesTest extends MirrorTestBase {
                 "-c",
                 script,
                 "id, status, total, client, subnet, tags, history, name, items, 1.50 n, date '2027-01-06' d");
-        assertThat(runClient(formatMirrorUrl(), python, "-c", script, "email, period"))
-                .contains("{'email': 'a@B.c', 'period': '[1,5)'}");
+        // On PostgreSQL itself this driver cannot describe a table that has a range.
+        String schemaLine = "\n    print(connection.adbc_get_table_schema('orders'))";
+        assertThat(runClient(formatMirrorUrl(), python, "-c", script + schemaLine, "email, period"))
+                .contains("period: string", "{'email': 'a@B.c', 'period': '[1,5)'}");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression.ArrayComparison;
 import io.livemirror.execution.expression.Expression.Call;
@@ -96,7 +97,7 @@ public final class ExpressionProperties {
     }
 
     private static boolean hasTimeZone(Expression node) {
-        return node.type().kind() == TypeKind.TIMESTAMPTZ || node.type().elementKind() == TypeKind.TIMESTAMPTZ;
+        return node.type().getScalarKind() == TypeKind.TIMESTAMPTZ || OpaqueType.usesTimeZone(node.type());
     }
 
     static boolean readsSession(Expression node) {

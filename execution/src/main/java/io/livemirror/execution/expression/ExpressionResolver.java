@@ -285,18 +285,17 @@ public final class ExpressionResolver {
                         "a jsonb subscript must be integer or text, not "
                                 + index.type().formatName());
             }
-            return skipIfNull(array, index, resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT)));
+            return skipIfNull(
+                    array, List.of(index), resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT)));
         }
-        List<Expression> arguments = coerceSubscripts(array, index);
-        return skipIfNull(
-                array, index, new Call("array_element", arguments, array.type().getElementType()));
+        return resolveSubscripts(array, List.of(index));
     }
 
     /** PostgreSQL does not compute the subscript of a null value, so the subscript cannot fail in those rows. */
-    private static Expression skipIfNull(Expression array, Expression index, Expression element) {
+    private static Expression skipIfNull(Expression array, List<Expression> indexes, Expression element) {
         // The test repeats the array, so a chain of tests would grow exponentially.
-        if (Expressions.findColumns(index).isEmpty()
-                || index instanceof ColumnReference
+        if (indexes.stream()
+                        .allMatch(index -> Expressions.findColumns(index).isEmpty() || index instanceof ColumnReference)
                 || Expressions.containsNode(array, Case.class::isInstance)) {
             return element;
         }
@@ -305,10 +304,9 @@ public final class ExpressionResolver {
 
     /** Returns {@code array[i][j]...}, with one of {@code indexes} for each dimension. */
     public static Expression resolveSubscripts(Expression array, List<Expression> indexes) {
-        return new Call(
-                "array_element",
-                coerceSubscripts(array, indexes.toArray(Expression[]::new)),
-                array.type().getElementType());
+        List<Expression> arguments = coerceSubscripts(array, indexes.toArray(Expression[]::new));
+        Expression element = new Call("array_element", arguments, array.type().getElementType());
+        return skipIfNull(array, indexes, element);
     }
 
     public static Expression resolveSlice(Expression array, Expression lower, Expression upper) {

@@ -16,6 +16,7 @@ import io.livemirror.core.type.MoneyFormat;
 import io.livemirror.core.type.NumberText;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.ObjectIdentifier;
+import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TimeZones;
@@ -62,7 +63,7 @@ public final class Casts {
                     || from == TypeKind.UNKNOWN
                     || from == TypeKind.CITEXT
                     || from == TypeKind.ENUM
-                    || from == TypeKind.OPAQUE
+                    || (from == TypeKind.OPAQUE && !OpaqueType.usesTimeZone(source))
                     || from == TypeKind.JSON
                     || from == TypeKind.JSONB;
         }
