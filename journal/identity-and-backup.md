@@ -32,7 +32,7 @@ the operator names the lost nodes, and only when they could hold a saved transac
 without a command was rejected, because it drops acknowledged transactions. An epoch is a catalog id: a counter in the log
 starts again at 1 when all logs are lost, and an old disk could then outrank the recovered source.
 
-The simulator found one miss, in 2 of over 600 seeds: a group that loses one of two voters while it adds a third has a
+The simulator found one miss, in 3 of 800 seeds: a group that loses one of two voters while it adds a third has a
 majority of three and still cannot commit, so the command skipped it as healthy.
 
 ## Placement
