@@ -27,7 +27,8 @@ had consumed Relation messages, which the server sends once. The stream therefor
 With `synchronous_standby_names = '*'`, a commit waited for the mirror, which waited for that commit to become visible. The
 slot advances only by a reported flush position, and that same position makes a receiver a candidate. Each confirmation is
 therefore followed by a status without one, so a real standby is always chosen. If there is no real standby, the cycle
-remains. After 1 s the connector then confirms ahead of its log: a crash in that moment costs a reload, but no wrong row.
+remains. After 1 s the connector then confirms the commit on a physical stream that has no slot. The first version confirmed
+it on the source's slot, ahead of the log, so a session that ended in that moment lost the slot.
 
 A test of `ACTIVATE` then hung on `TRUNCATE`, behind the lock of a throttled load. That is the same kind of defect, so loads
 now end when they block a statement. The cost is that a table whose DDL is more frequent than its load is long never loads.

@@ -20,7 +20,7 @@ public final class PositionReporter {
     public static void reportPositions(
             SourceServer server, ReplicationStream stream, LongSupplier confirmableLsn, IntSupplier awaitedXid)
             throws SQLException, InterruptedException {
-        long confirmedLsn = 0;
+
         int previousXid = 0;
         int intervalCount = 0;
         while (true) {
@@ -28,30 +28,29 @@ public final class PositionReporter {
             intervalCount = xid != 0 && xid == previousXid ? intervalCount + 1 : 1;
             previousXid = xid;
             if (intervalCount % STALLED_INTERVAL_COUNT == 0) {
-                confirmedLsn = Math.max(confirmedLsn, findAwaitedLsn(server, xid));
+                releaseCommit(server, xid);
             }
-            confirmedLsn = Math.max(confirmedLsn, confirmableLsn.getAsLong());
-            stream.confirmPosition(confirmedLsn);
+            stream.confirmPosition(confirmableLsn.getAsLong());
             Thread.sleep(INTERVAL);
         }
     }
 
     /**
      * The connector reads the catalog only once transaction {@code xid} is visible. If that commit in turn waits for the
-     * mirror, this returns a position that releases it, and otherwise 0. The position is not saved yet, so a failure
-     * before it is saved requires a reload.
+     * mirror, this confirms it on a physical stream. That has no slot, so the source's slot stays behind the saved position.
      */
-    private static long findAwaitedLsn(SourceServer server, int xid) throws SQLException {
-        try (SourceConnection connection = server.connect(SourceServer.Purpose.CONTROL)) {
-            return connection
-                    .queryRows(
-                            "SELECT " + MATCHES_STANDBY_NAMES + ", pg_current_snapshot(), pg_current_wal_flush_lsn()",
-                            row -> row.getBoolean(1)
-                                            && !XidSnapshot.parse(row.getString(2))
-                                                    .includesTransaction(xid)
-                                    ? ReplicationSlot.parseLsn(row.getString(3))
-                                    : 0L)
-                    .getFirst();
+    private static void releaseCommit(SourceServer server, int xid) throws SQLException, InterruptedException {
+        try (SourceConnection connection = server.connect(SourceServer.Purpose.REPLICATION)) {
+            if (!connection.queryText("SELECT " + MATCHES_STANDBY_NAMES).equals("t")
+                    || XidSnapshot.read(connection).includesTransaction(xid)) {
+                return;
+            }
+            String lsn = connection.queryText("SELECT pg_current_wal_flush_lsn()");
+            CopyStream physical = connection.startCopy("START_REPLICATION PHYSICAL " + lsn);
+            // The server counts a confirmation only once its WAL sender has caught up.
+            Thread.sleep(INTERVAL);
+            ReplicationStream.confirmPosition(physical, ReplicationSlot.parseLsn(lsn));
+            Thread.sleep(INTERVAL);
         }
     }
 }

@@ -100,7 +100,11 @@ public final class ReplicationStream {
      * never chooses a receiver without one as its synchronous standby. Any thread may call it.
      */
     void confirmPosition(long lsn) throws SQLException {
-        copy.writeFrames(encodeStatus(lsn, lsn), encodeStatus(lsn, 0));
+        confirmPosition(copy, lsn);
+    }
+
+    static void confirmPosition(CopyStream stream, long lsn) throws SQLException {
+        stream.writeFrames(encodeStatus(lsn, lsn), encodeStatus(lsn, 0));
     }
 
     /** Returns null for a frame that has no message for the caller. */
