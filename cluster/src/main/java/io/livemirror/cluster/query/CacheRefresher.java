@@ -13,9 +13,9 @@ import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +25,21 @@ record CacheRefresher(ServingStores stores, ScheduledExecutorService timer) {
     /** A refresh is not analyzed, so no plan node receives its counters. */
     private static final PlanNode NO_PLAN = new PlanNode.Values(List.of(), List.of());
 
-    void scheduleRefresh(QueryNode node, CacheRefresh refresh) {
-        try {
-            var _ = timer.schedule(() -> startRefresh(node, refresh), refresh.getDelayNanos(), TimeUnit.NANOSECONDS);
-        } catch (RejectedExecutionException _) {
-            LOGGER.debug("Dropped a refresh of the aggregate cache: the node is shutting down");
+    void scheduleRefreshes(QueryNode node, CacheRefresh refresh, List<FragmentAssignment.Source> standbySources) {
+        if (refresh.isWorthwhile()) {
+            scheduleRefresh(node, refresh);
         }
+        CacheRefresh standby = standbySources.isEmpty()
+                ? null
+                : refresh.claimStandbyRefresh(standbySources.stream()
+                        .collect(Collectors.toMap(FragmentAssignment.Source::id, FragmentAssignment.Source::name)));
+        if (standby != null) {
+            scheduleRefresh(node, standby);
+        }
+    }
+
+    private void scheduleRefresh(QueryNode node, CacheRefresh refresh) {
+        var _ = timer.schedule(() -> startRefresh(node, refresh), refresh.getDelayNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void startRefresh(QueryNode node, CacheRefresh refresh) {
@@ -39,8 +48,8 @@ record CacheRefresher(ServingStores stores, ScheduledExecutorService timer) {
         }
         QueryTask task = node.scheduler().createTask(true);
         task.startInBackground(() -> {
-            QueryRuntime runtime =
-                    node.createRuntime(task, 0, EvaluationContext.ofTimeZone(refresh.getTimeZone()), true, false);
+            QueryRuntime runtime = node.createRuntime(
+                    task, 0, EvaluationContext.ofTimeZone(refresh.getTimeZone()), true, List.of(), false);
             try (NodeContext context = new NodeContext(runtime, NO_PLAN)) {
                 refresh.getSourceNamesById().forEach((id, name) -> refreshSource(refresh, id, name, context));
             } catch (LivemirrorException e) {

@@ -84,6 +84,9 @@ final class FragmentWorker {
     }
 
     void onTick() {
+        node.watermarks().getLocalScanCount().set((int) fragments.values().stream()
+                .filter(WorkerFragment::sampleIsScanning)
+                .count());
         for (WorkerFragment fragment : fragments.values()) {
             if (fragment.idleTickCount.incrementAndGet() <= IDLE_TICKS) {
                 continue;
@@ -111,6 +114,7 @@ final class FragmentWorker {
         private final AtomicInteger idleTickCount = new AtomicInteger();
         private @Nullable ByteBuffer incompleteRequest;
         private boolean hasProgressSincePoll;
+        private long sampledCostNanos;
 
         WorkerFragment(
                 FragmentKey key,
@@ -152,6 +156,13 @@ final class FragmentWorker {
             }
         }
 
+        /** Returns whether the fragment has run both before and since the last call. */
+        boolean sampleIsScanning() {
+            long previousNanos = sampledCostNanos;
+            sampledCostNanos = task.getCostNanos();
+            return previousNanos > 0 && sampledCostNanos > previousNanos;
+        }
+
         synchronized void answerPoll() {
             if (incompleteRequest != null && !hasProgressSincePoll) {
                 requestChunk(incompleteRequest);
@@ -185,6 +196,7 @@ final class FragmentWorker {
                         header.memoryLimitBytes(),
                         EvaluationContext.ofTimeZone(ZoneId.of(header.timeZone())),
                         header.isAggregateCacheEnabled(),
+                        assignment.standbySources(),
                         header.isAnalyzed());
                 try (NodeContext context = new NodeContext(runtime, header.plan())) {
                     Fragment fragment = FragmentCodec.decodeFragment(header, request, context);

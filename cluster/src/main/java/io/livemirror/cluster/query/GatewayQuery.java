@@ -227,6 +227,7 @@ final class GatewayQuery {
                 new SnapshotEvaluationContext(
                         request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros(), task),
                 request.isAggregateCacheEnabled(),
+                List.of(),
                 request.isAnalyzed());
         GatherExecution.Query query = null;
         UnaryOperator<PlanNode> masker = snapshot == null
@@ -235,7 +236,8 @@ final class GatewayQuery {
         if (snapshot != null) {
             BindingChecker.checkScans(request, snapshot);
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
-            ReplicaChooser replicas = new ReplicaChooser(node, snapshot.getTimestampMicros(), task);
+            ReplicaChooser replicas =
+                    new ReplicaChooser(node, services.remoteFragments, snapshot.getTimestampMicros(), task);
             query = new GatherExecution.Query(
                     node, services.remoteFragments, snapshot, replicas, runtime, request.estimatedRowCounts());
         }

@@ -26,7 +26,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
@@ -39,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The rows of a {@linkplain Fragment#isResumable resumable} fragment are passed on as they arrive and counted per
  * source, and another replica skips that many. The rows of any other remote fragment are held until it completes, and
  * discarded if it fails. The local fragment pushes straight into the consumer, since it rarely fails without the gateway.
+ *
+ * <p>A short fragment that is late is <em>hedged</em>: other replicas run it too, and the first complete result is used.
  */
 final class GatherExecution {
     /** The first timeout for a silent node. It doubles with each failure, in case the node is only overloaded. */
@@ -47,6 +48,8 @@ final class GatherExecution {
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     /** Beyond this, the rows of a fragment that cannot resume are passed on, and its failure fails the query. */
     private static final long MAX_HELD_BYTES = 1L << 30;
+
+    private static final long MAX_HEDGE_BYTES = 16 << 20;
 
     /** A fragment is small if its tables have at most this many rows per source, which cost less than its messages. */
     private static final int MAX_SMALL_ROW_COUNT = 4096;
@@ -89,6 +92,12 @@ final class GatherExecution {
         final RowBuffer heldRows;
         final MemoryReservation windowMemory;
         boolean canRestart = true;
+        boolean hasDeliveredRows;
+        /** The late attempt that this one can replace, together with the others of its {@link #hedges}. */
+        @Nullable
+        Attempt hedged;
+
+        final List<Attempt> hedges = new ArrayList<>();
 
         Attempt(
                 RemoteFragment remote,
@@ -116,7 +125,7 @@ final class GatherExecution {
         requestMemory = node.memory().createReservation();
         isSmall = fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
 
-        group = new FragmentGroup(runtime.task(), isSmall);
+        group = remoteFragments.createGroup(runtime.task(), isSmall);
     }
 
     private static boolean hasOnlySmallScans(PlanNode plan, Query query) {
@@ -132,11 +141,15 @@ final class GatherExecution {
         return PlanNodes.getInputs(plan).stream().allMatch(input -> hasOnlySmallScans(input, query));
     }
 
-    void produceRows() {
+    private List<SourceDefinition> listSources() {
         List<String> names = gather.sourceNames();
-        List<SourceDefinition> sources = snapshot.getSources().stream()
+        return snapshot.getSources().stream()
                 .filter(source -> names == null || names.contains(source.name()))
                 .toList();
+    }
+
+    void produceRows() {
+        List<SourceDefinition> sources = listSources();
         if (gather.requiresSingleSource() && sources.size() > 1) {
             throw new LivemirrorException(
                     SqlState.SERIALIZATION_FAILURE,
@@ -148,6 +161,10 @@ final class GatherExecution {
                 startLocalPart(sources);
             }
             startSources(sources);
+            if (isHedgeable()) {
+                remoteFragments.getHedgeBudget().recordFragments(attempts.size());
+                group.enableHedging(attempts.size() + localParts.size());
+            }
             while (!localParts.isEmpty() || !attempts.isEmpty()) {
                 runStartedParts();
             }
@@ -171,6 +188,7 @@ final class GatherExecution {
             context.runInParallel(attempts.isEmpty() ? 1 : 2, index -> {
                 if (index == 0) {
                     localFailure.set(tryRunLocalPart(part));
+                    group.recordEnd();
                 } else {
                     receiveResults();
                 }
@@ -184,8 +202,8 @@ final class GatherExecution {
 
     private void startSources(List<SourceDefinition> sources) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = isSmall
-                ? replicas.assignSources(sources, node.nodeCover().findNodeIds(sources), false)
-                : replicas.assignSources(sources, Set.of(), isCached());
+                ? replicas.assignSmallFragment(sources, node.nodeCover().findNodeIds(sources))
+                : replicas.assignScan(sources, isCached());
         Map<Integer, List<SourceDefinition>> warmingSources = replicas.findWarmingSources(sourcesByNode);
         List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
         List<SourceDefinition> refusedSources = List.of();
@@ -195,11 +213,18 @@ final class GatherExecution {
         sourcesByNode.forEach(this::startRemotePart);
         if (fragment.broadcasts().isEmpty() && fragment.filters().isEmpty()) {
             warmingSources.forEach((nodeId, copied) ->
-                    remoteFragments.startWarmUpFragment(nodeId, createAssignment(copied), getRequest()));
+                    remoteFragments.startWarmUpFragment(nodeId, createAssignment(nodeId, copied), getRequest()));
         }
         if (!refusedSources.isEmpty()) {
             startSources(refusedSources);
         }
+    }
+
+    private boolean isHedgeable() {
+        return runtime.counters() == null
+                && (isSmall
+                        || runtime.task().hasFreshnessLimit()
+                        || (isCached() && attempts.size() + localParts.size() > 1));
     }
 
     private boolean isCached() {
@@ -209,7 +234,7 @@ final class GatherExecution {
     }
 
     private boolean startLocalPart(List<SourceDefinition> sources) {
-        FragmentAssignment assignment = createAssignment(sources);
+        FragmentAssignment assignment = createAssignment(node.getId(), sources);
         try {
             localParts.add(new LocalPart(sources, assignment, node.pins().pinSources(assignment, runtime.task())));
             return true;
@@ -219,19 +244,69 @@ final class GatherExecution {
         }
     }
 
-    private void startRemotePart(int nodeId, List<SourceDefinition> sources) {
+    private Attempt startRemotePart(int nodeId, List<SourceDefinition> sources) {
 
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
-        RemoteFragment remote =
-                remoteFragments.startFragment(nodeId, createAssignment(sources), getRequest(), group, timeoutTicks);
+        RemoteFragment remote = remoteFragments.startFragment(
+                nodeId, createAssignment(nodeId, sources), getRequest(), group, timeoutTicks);
 
-        attempts.put(
+        Attempt attempt = new Attempt(
                 remote,
-                new Attempt(
-                        remote,
-                        sources,
-                        new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
-                        context.createReservation()));
+                sources,
+                new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
+                context.createReservation());
+        attempts.put(remote, attempt);
+        return attempt;
+    }
+
+    private void startHedges() {
+        List<Attempt> lateAttempts = List.copyOf(attempts.values());
+        for (Attempt late : lateAttempts) {
+            Map<Integer, List<SourceDefinition>> sourcesByNode =
+                    replicas.findAlternatives(late.sources, late.remote.getNodeId());
+            if (!late.hasDeliveredRows
+                    && !sourcesByNode.isEmpty()
+                    && remoteFragments.getHedgeBudget().tryStartHedge()) {
+                sourcesByNode.forEach((nodeId, sources) -> late.hedges.add(startRemotePart(nodeId, sources)));
+                late.hedges.forEach(hedge -> hedge.hedged = late);
+            }
+        }
+    }
+
+    private void cancelHedges(Attempt late) {
+        late.hedges.forEach(this::discardAttempt);
+        late.hedges.clear();
+    }
+
+    private void discardAttempt(Attempt attempt) {
+        endAttempt(attempt);
+        attempt.heldRows.close();
+    }
+
+    private void endAttempt(Attempt attempt) {
+        if (attempts.remove(attempt.remote) != null) {
+            attempt.windowMemory.close();
+            remoteFragments.closeFragment(attempt.remote);
+        }
+    }
+
+    private void deliverHeldRows(Attempt attempt) {
+        attempt.canRestart = false;
+        attempt.hasDeliveredRows = true;
+        cancelHedges(attempt);
+        try (RowBuffer rows = attempt.heldRows) {
+            context.runPipeline(rows.getMorsels(), sinks);
+        }
+    }
+
+    private void advanceHedge(Attempt hedge, Attempt late, boolean hasFailed) {
+        if (hasFailed || hedge.heldRows.getByteCount() > MAX_HEDGE_BYTES) {
+            cancelHedges(late);
+        } else if (late.hedges.stream().noneMatch(other -> attempts.containsKey(other.remote))) {
+            discardAttempt(late);
+            remoteFragments.recordSilence(late.remote.getNodeId());
+            late.hedges.forEach(this::deliverHeldRows);
+        }
     }
 
     private FragmentRequest getRequest() {
@@ -241,14 +316,25 @@ final class GatherExecution {
         return encodedRequest;
     }
 
-    private FragmentAssignment createAssignment(List<SourceDefinition> sources) {
+    private FragmentAssignment createAssignment(int nodeId, List<SourceDefinition> sources) {
+        List<SourceDefinition> standbySources = isSmall || !isCached()
+                ? List.of()
+                : listSources().stream()
+                        .filter(source ->
+                                source.placement().servingNodeIds().contains(nodeId) && !sources.contains(source))
+                        .toList();
         return new FragmentAssignment(
                 snapshot.getId(),
                 snapshot.getTimestampMicros(),
-                sources.stream()
-                        .map(source -> new FragmentAssignment.Source(
-                                source.id(), source.name(), deliveredRowCounts.getOrDefault(source.id(), 0L)))
-                        .toList());
+                describeSources(sources),
+                describeSources(standbySources));
+    }
+
+    private List<FragmentAssignment.Source> describeSources(List<SourceDefinition> sources) {
+        return sources.stream()
+                .map(source -> new FragmentAssignment.Source(
+                        source.id(), source.name(), deliveredRowCounts.getOrDefault(source.id(), 0L)))
+                .toList();
     }
 
     /** Returns the failure if another replica can take over, which it cannot after the first row. */
@@ -272,8 +358,11 @@ final class GatherExecution {
     }
 
     private void runLocalPart(LocalPart part, Supplier<BatchSink> sinkFactory) {
-        FragmentRunner runner =
-                new FragmentRunner(fragment, part.assignment, part.pins.sources(), runtime.createFragmentRuntime());
+        FragmentRunner runner = new FragmentRunner(
+                fragment,
+                part.assignment,
+                part.pins.sources(),
+                runtime.createFragmentRuntime(node.createCacheRefresher(part.assignment.standbySources())));
         if (part.assignment.sources().stream().anyMatch(source -> source.deliveredRowCount() > 0)) {
             BatchSink sink = sinkFactory.get();
             runner.runOrdered((_, batch) -> sink.accept(batch));
@@ -292,6 +381,9 @@ final class GatherExecution {
                     consumeProgress(attempt);
                 }
             }
+            if (group.takeHedgeSignal()) {
+                startHedges();
+            }
         }
     }
 
@@ -305,22 +397,22 @@ final class GatherExecution {
             context.yieldToScheduler();
         }
         if (!streamedBatches.isEmpty()) {
+            attempt.hasDeliveredRows = true;
+            cancelHedges(attempt);
             replicas.recordProgress(attempt.remote.getNodeId());
             context.runPipeline(MorselSource.ofBatches(streamedBatches), sinks);
         }
         FragmentFailure failure = progress.failure();
         if (failure != null || progress.isComplete()) {
-            attempts.remove(attempt.remote);
-            attempt.windowMemory.close();
-            remoteFragments.closeFragment(attempt.remote);
+            endAttempt(attempt);
         }
-        if (failure != null) {
+        if (attempt.hedged != null) {
+            advanceHedge(attempt, attempt.hedged, failure != null);
+        } else if (failure != null) {
+            cancelHedges(attempt);
             restartAttempt(attempt, failure);
         } else if (attempt.canRestart && (progress.isComplete() || attempt.heldRows.getByteCount() > MAX_HELD_BYTES)) {
-            attempt.canRestart = false;
-            try (RowBuffer rows = attempt.heldRows) {
-                context.runPipeline(rows.getMorsels(), sinks);
-            }
+            deliverHeldRows(attempt);
         }
     }
 
@@ -334,7 +426,7 @@ final class GatherExecution {
             return;
         }
         Batch batch = BatchCodec.decodeBatch(content);
-        if (tag != MessageType.UNORDERED_BATCH_TAG) {
+        if (tag != MessageType.UNORDERED_BATCH_TAG && attempt.hedged == null) {
             deliveredRowCounts.merge(tag, (long) batch.rowCount(), Long::sum);
             streamedBatches.add(batch);
         } else if (attempt.canRestart) {
@@ -355,6 +447,9 @@ final class GatherExecution {
     private void restartSources(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
         runtime.task().throwIfCancelled();
         replicas.recordFailure(failedNodeId, sources, failure);
+        if (failure.getKind() == FragmentFailure.Kind.UNAVAILABLE) {
+            remoteFragments.recordSilence(failedNodeId);
+        }
         context.addCounter("Fragments restarted", 1);
         startSources(sources);
     }

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.aggregate.CacheRefresh;
 import io.livemirror.execution.executor.PlanCounters;
 import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -13,6 +14,7 @@ import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Transport;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What the gateway's and the worker's queries on one node share. */
 record QueryNode(
@@ -54,12 +56,17 @@ record QueryNode(
         }
     }
 
+    Consumer<CacheRefresh> createCacheRefresher(List<FragmentAssignment.Source> standbySources) {
+        return refresh -> cacheRefresher.scheduleRefreshes(this, refresh, standbySources);
+    }
+
     /** Returns the resources of a query or a fragment. A {@code memoryLimitBytes} of 0 means the node's default. */
     QueryRuntime createRuntime(
             QueryTask task,
             long memoryLimitBytes,
             EvaluationContext context,
             boolean isAggregateCacheEnabled,
+            List<FragmentAssignment.Source> standbySources,
             boolean isAnalyzed) {
         return new QueryRuntime(
                 task,
@@ -67,7 +74,7 @@ record QueryNode(
                 options.spillSpace(),
                 context,
                 isAggregateCacheEnabled,
-                refresh -> cacheRefresher.scheduleRefresh(this, refresh),
+                createCacheRefresher(standbySources),
                 isAnalyzed ? new PlanCounters() : null);
     }
 }

@@ -8,6 +8,7 @@ import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.scheduler.QueryScheduler;
@@ -19,8 +20,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +45,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private final AdmissionQueue freshAdmission;
     private final AdmissionQueue defaultAdmission;
     private final Set<GatewayQuery> queries = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("query-timer").daemon().factory());
+    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("query-timer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     private QueryService(
             QueryServiceOptions options,
@@ -56,7 +58,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         MemoryPool memory = new MemoryPool(options.memoryBytes(), options.nativeMemoryBytes());
         node = new QueryNode(
                 options,
-                transport,
+                new LoopbackTransport(transport, timer),
                 catalogs,
                 watermarks,
                 new QueryScheduler(options.threadCount(), memory),
@@ -68,7 +70,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new CacheRefresher(stores, timer));
         services = new GatewayQuery.Services(
                 node,
-                new RemoteFragments(node),
+                new RemoteFragments(node, timer),
                 new SnapshotChooser(node, Clock.SYSTEM),
                 new GatewaySnapshots(node),
                 new QueryCosts());
@@ -86,7 +88,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             ServingStores stores,
             ClusterPins leases) {
         QueryService service = new QueryService(options, transport, catalogs, watermarks, stores, leases);
-        transport.register(Channel.QUERY, service.new Receiver());
+        service.timer.execute(TimeSlice.FORWARDING::applyToCurrentThread);
+        service.node.transport().register(Channel.QUERY, service.new Receiver());
         var _ = service.timer.scheduleWithFixedDelay(service::onTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         return service;
     }

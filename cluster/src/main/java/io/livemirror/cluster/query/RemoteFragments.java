@@ -1,12 +1,15 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -18,6 +21,9 @@ final class RemoteFragments {
     private static final int WARM_UP_TIMEOUT_TICKS = 10 * QueryService.TICKS_PER_SECOND;
 
     private final QueryNode node;
+    private final ScheduledExecutorService timer;
+    private final HedgeBudget hedgeBudget = new HedgeBudget();
+    private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
     private final List<RemoteFragment> warmUpFragments = new ArrayList<>();
     // A random start keeps a restarted gateway from reusing an id that a worker still knows.
     private final AtomicLong nextFragmentId =
@@ -26,8 +32,28 @@ final class RemoteFragments {
     private final Map<Integer, AtomicLong> lastMessageTicks = new ConcurrentHashMap<>();
     private final AtomicLong tickCount = new AtomicLong();
 
-    RemoteFragments(QueryNode node) {
+    RemoteFragments(QueryNode node, ScheduledExecutorService timer) {
         this.node = node;
+        this.timer = timer;
+    }
+
+    FragmentGroup createGroup(QueryTask task, boolean defersCompletions) {
+        return new FragmentGroup(task, defersCompletions, timer);
+    }
+
+    HedgeBudget getHedgeBudget() {
+        return hedgeBudget;
+    }
+
+    /** Makes queries avoid a node that has not answered in time, until it answers anything. */
+    void recordSilence(int nodeId) {
+        if (nodeId != node.getId() && silentNodeIds.add(nodeId)) {
+            probeNode(nodeId);
+        }
+    }
+
+    boolean isSilent(int nodeId) {
+        return silentNodeIds.contains(nodeId);
     }
 
     /** Sends a fragment. It fails if its node sends nothing, for any query, during {@code timeoutTicks}. */
@@ -50,7 +76,7 @@ final class RemoteFragments {
                     nodeId,
                     assignment,
                     request,
-                    new FragmentGroup(node.scheduler().createTask(false), false),
+                    createGroup(node.scheduler().createTask(false), false),
                     WARM_UP_TIMEOUT_TICKS));
         }
     }
@@ -62,6 +88,7 @@ final class RemoteFragments {
 
     void onMessage(MessageType type, int senderNodeId, long fragmentId, ByteBuffer message) {
         getLastMessageTick(senderNodeId).set(tickCount.get());
+        silentNodeIds.remove(senderNodeId);
         RemoteFragment fragment = fragments.get(fragmentId);
         if (fragment == null) {
             if (type == MessageType.RESULT
@@ -92,6 +119,8 @@ final class RemoteFragments {
     /** Counts ticks rather than time, so that a pause of this process does not look like a failure of the others. */
     void onTick() {
         long tick = tickCount.incrementAndGet();
+        silentNodeIds.retainAll(node.catalogs().getCatalog().nodes().keySet());
+        silentNodeIds.forEach(this::probeNode);
         closeEndedWarmUpFragments();
         Map<Integer, Integer> pollCounts = new HashMap<>();
         for (RemoteFragment fragment : fragments.values()) {
@@ -112,6 +141,11 @@ final class RemoteFragments {
                 iterator.remove();
             }
         }
+    }
+
+    /** A node answers a poll for an unknown fragment with a failure. */
+    private void probeNode(int nodeId) {
+        MessageType.POLL.sendValues(node.transport(), nodeId, nextFragmentId.getAndIncrement(), 0);
     }
 
     private AtomicLong getLastMessageTick(int nodeId) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the serving replica that reads each source for one query, and remembers the replicas that failed it. Without
@@ -30,7 +31,14 @@ final class ReplicaChooser {
     /** A replica that is further behind the snapshot than this is not waited for because of its cache. */
     private static final long MAX_AWAITED_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(25);
 
+    /** How long a repeated aggregate waits for its usual replica, whose cache is the most recent. */
+    private static final long USUAL_REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A node's scans take about twice as long once it runs this many, and three times as long at twice that. */
+    private static final int SCANS_PER_SLOWDOWN = 4;
+
     private final QueryNode node;
+    private final RemoteFragments remoteFragments;
     private final ClusterWatermarks watermarks;
     private final RejoiningNodes rejoiningNodes;
     private final long timestampMicros;
@@ -40,12 +48,97 @@ final class ReplicaChooser {
 
     private record Replica(int sourceId, int nodeId) {}
 
-    ReplicaChooser(QueryNode node, long timestampMicros, QueryTask task) {
+    ReplicaChooser(QueryNode node, RemoteFragments remoteFragments, long timestampMicros, QueryTask task) {
+        this.remoteFragments = remoteFragments;
         this.node = node;
         watermarks = node.watermarks();
         rejoiningNodes = node.rejoiningNodes();
         this.timestampMicros = timestampMicros;
         this.task = task;
+    }
+
+    /** Groups {@code sources} by node, preferring {@code coverNodeIds}. */
+    Map<Integer, List<SourceDefinition>> assignSmallFragment(
+            List<SourceDefinition> sources, Set<Integer> coverNodeIds) {
+        return assignSources(sources, coverNodeIds, false);
+    }
+
+    /**
+     * Groups {@code sources} by node. If a node is unusable or busy, the others that take over its sources pass some of their
+     * own on, so that none gets all of its work.
+     */
+    Map<Integer, List<SourceDefinition>> assignScan(List<SourceDefinition> sources, boolean isCached) {
+        Map<Integer, List<SourceDefinition>> sourcesByNode = assignSources(sources, Set.of(), isCached);
+        WatermarkView view = watermarks.getView();
+        boolean isUneven = sourcesByNode.entrySet().stream()
+                .anyMatch(entry -> getSlowdown(entry.getKey(), view) > 1
+                        || entry.getValue().stream()
+                                .anyMatch(source -> !source.placement()
+                                        .servingNodeIds()
+                                        .getFirst()
+                                        .equals(entry.getKey())));
+        while (isUneven) {
+            isUneven = moveOneSource(sourcesByNode, view);
+        }
+        sourcesByNode.values().removeIf(List::isEmpty);
+        return sourcesByNode;
+    }
+
+    /** Groups {@code sources} by replicas other than {@code lateNodeId}, or returns nothing if one has no such replica now. */
+    Map<Integer, List<SourceDefinition>> findAlternatives(List<SourceDefinition> sources, int lateNodeId) {
+        Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
+        WatermarkView view = watermarks.getView();
+        for (SourceDefinition source : sources) {
+            int nodeId = listAlternatives(source, lateNodeId, view).findFirst().orElse(NO_NODE);
+            if (nodeId == NO_NODE) {
+                return Map.of();
+            }
+            sourcesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(source);
+        }
+        return sourcesByNode;
+    }
+
+    private IntStream listAlternatives(SourceDefinition source, int currentNodeId, WatermarkView view) {
+        return view.listReplicas(source.id()).stream()
+                .filter(replica -> replica.watermarkMicros() >= timestampMicros)
+                .mapToInt(SourceWatermark.Replica::nodeId)
+                .filter(nodeId -> nodeId != currentNodeId
+                        && getFailureCount(nodeId) == 0
+                        && !remoteFragments.isSilent(nodeId)
+                        && !replicaErrors.containsKey(new Replica(source.id(), nodeId)));
+    }
+
+    /** Moves a source to a node that would then end before its current one does, and returns whether there was one. */
+    private boolean moveOneSource(Map<Integer, List<SourceDefinition>> sourcesByNode, WatermarkView view) {
+        for (Map.Entry<Integer, List<SourceDefinition>> entry : sourcesByNode.entrySet()) {
+            int duration = entry.getValue().size() * getSlowdown(entry.getKey(), view);
+            for (SourceDefinition source : entry.getValue()) {
+                int targetId = listAlternatives(source, entry.getKey(), view)
+                        .filter(nodeId -> getWarmUpNanos(source, nodeId) == 0
+                                && (sourcesByNode
+                                                                .getOrDefault(nodeId, List.of())
+                                                                .size()
+                                                        + 1)
+                                                * getSlowdown(nodeId, view)
+                                        < duration)
+                        .findFirst()
+                        .orElse(NO_NODE);
+                if (targetId != NO_NODE) {
+                    entry.getValue().remove(source);
+                    sourcesByNode
+                            .computeIfAbsent(targetId, _ -> new ArrayList<>())
+                            .add(source);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** A query with a freshness limit does not wait behind scans. */
+    private int getSlowdown(int nodeId, WatermarkView view) {
+        int scanCount = nodeId == node.getId() ? watermarks.getLocalScanCount().get() : view.getScanCount(nodeId);
+        return task.hasFreshnessLimit() ? 1 : 1 + scanCount / SCANS_PER_SLOWDOWN;
     }
 
     /**
@@ -54,7 +147,7 @@ final class ReplicaChooser {
      * @param preferredNodeIds nodes that take precedence over the order of the placement
      * @param isCached whether to wait briefly for the usual replica, which has the query's cached aggregates
      */
-    Map<Integer, List<SourceDefinition>> assignSources(
+    private Map<Integer, List<SourceDefinition>> assignSources(
             List<SourceDefinition> sources, Set<Integer> preferredNodeIds, boolean isCached) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
         WatermarkView view = watermarks.getView();
@@ -62,12 +155,13 @@ final class ReplicaChooser {
         for (SourceDefinition source : sources) {
             int nodeId = chooseNode(source, view, preferredNodeIds);
             while (nodeId == NO_NODE
-                    || ((hasWarmerReplica(source, nodeId, view)
-                                    || (isCached && isUsualReplicaClose(source, nodeId, view)))
-                            && System.nanoTime() - startNanos < WARM_REPLICA_TIMEOUT_NANOS)) {
+                    || System.nanoTime() - startNanos < getPreferenceTimeout(source, nodeId, view, isCached)) {
                 node.checkNotDropped(List.of(source));
-                long remainingNanos = SnapshotRules.REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos);
-                if (remainingNanos <= 0) {
+                long remainingNanos = (nodeId == NO_NODE
+                                ? SnapshotRules.REPLICA_TIMEOUT_NANOS
+                                : getPreferenceTimeout(source, nodeId, view, isCached))
+                        - (System.nanoTime() - startNanos);
+                if (remainingNanos <= 0 && nodeId == NO_NODE) {
                     node.checkNotCorrupt(List.of(source));
                     throw new LivemirrorException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -132,6 +226,14 @@ final class ReplicaChooser {
         failureCounts.computeIfPresent(nodeId, (_, _) -> 1);
     }
 
+    /** Returns how long to wait for a better replica than the one on {@code nodeId}. */
+    private long getPreferenceTimeout(SourceDefinition source, int nodeId, WatermarkView view, boolean isCached) {
+        if (hasWarmerReplica(source, nodeId, view)) {
+            return WARM_REPLICA_TIMEOUT_NANOS;
+        }
+        return isCached && isUsualReplicaClose(source, nodeId, view) ? USUAL_REPLICA_TIMEOUT_NANOS : 0;
+    }
+
     private boolean hasWarmerReplica(SourceDefinition source, int nodeId, WatermarkView view) {
         return getWarmUpNanos(source, nodeId) > 0
                 && view.listReplicas(source.id()).stream()
@@ -174,9 +276,12 @@ final class ReplicaChooser {
         return bestNodeId;
     }
 
-    /** Orders replicas by their failures in this query, then by their remaining warm-up, the preference and the placement. */
+    /** Orders replicas by their failures in this query, then by silence, their remaining warm-up, the preference and the placement. */
     private boolean isPreferred(SourceDefinition source, int nodeId, int otherNodeId, Set<Integer> preferredNodeIds) {
         int order = Integer.compare(getFailureCount(nodeId), getFailureCount(otherNodeId));
+        if (order == 0) {
+            order = Boolean.compare(remoteFragments.isSilent(nodeId), remoteFragments.isSilent(otherNodeId));
+        }
         if (order == 0) {
             order = Long.compare(getWarmUpNanos(source, nodeId), getWarmUpNanos(source, otherNodeId));
         }

@@ -71,6 +71,42 @@ final class FragmentTrafficTest extends QueryTestBase {
         }
     }
 
+    /** The gateway is node 1. Node 2's source is also on node 3, and node 3's is also on the gateway. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, true", "2, false", "3, false"})
+    void lateShortFragmentIsReplacedBeforeItsTimeout(int stalledNodeId, boolean isAggregate) {
+        isAnalyzed = false;
+        cluster.insertRows(1000, 10, 0);
+        PlanNode plan = isAggregate
+                ? new PlanNode.Gather(
+                        new PlanNode.Aggregate(SCAN, PlanNode.Aggregate.Step.PARTIAL, List.of(0), List.of()),
+                        null,
+                        false)
+                : ALL_ROWS;
+        SnapshotOptions options =
+                new SnapshotOptions(50_000, 0, SnapshotOptions.NO_MIN_TIMESTAMP, List.of(), List.of());
+        cluster.network.dropMessages(message -> message.receiverId() == stalledNodeId && message.type() != null);
+        // A fragment is not short while its code is cold, and then only its timeout, after several polls, replaces it.
+        assertThat(IntStream.range(0, 20).anyMatch(_ -> {
+                    cluster.network.sentMessages.clear();
+                    assertIdRange(startQuery(plan, options, null), 30);
+                    return listMessages(MessageType.CANCEL).stream()
+                                    .anyMatch(message -> message.receiverId() == stalledNodeId)
+                            && listMessages(MessageType.POLL).size() < 4;
+                }))
+                .isTrue();
+    }
+
+    @Test
+    void scanAvoidsABusyNode() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.scanCounts.put(2, 40);
+        assertIdRange(startQuery(ALL_ROWS), 30);
+        assertThat(listMessages(MessageType.START))
+                .extracting(TestNetwork.Message::receiverId)
+                .containsExactly(3);
+    }
+
     /** Source 2 is usually read on node 2. The new snapshot has reached only its replica on node 3. */
     @ParameterizedTest
     @CsvSource({"true, 2", "false, 3"})

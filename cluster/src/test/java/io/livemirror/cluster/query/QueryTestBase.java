@@ -33,6 +33,7 @@ abstract class QueryTestBase {
     TestQueryCluster cluster;
     long estimatedRowCount;
     boolean isAggregateCacheEnabled;
+    boolean isAnalyzed = true;
 
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
@@ -76,7 +77,7 @@ abstract class QueryTestBase {
                         isAggregateCacheEnabled,
                         0,
                         0,
-                        true));
+                        isAnalyzed));
     }
 
     /** Returns the sorted values of the first column. */

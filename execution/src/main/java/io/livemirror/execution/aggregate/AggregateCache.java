@@ -30,6 +30,12 @@ final class AggregateCache {
     /** Runs of one shape whose time bounds differ by more than this are separate queries. */
     private static final long MAX_BOUND_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(60);
 
+    /** A run that follows another this closely is a hedge or a retry, and says nothing about the query's interval. */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Every second run at an interval of 1 s, which stays within the deletions that storage keeps. */
+    private static final long STANDBY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
+
     private final long limitBytes;
     private final Clock clock;
     private final AtomicLong retainedBytes = new AtomicLong();
@@ -65,8 +71,11 @@ final class AggregateCache {
             candidates.add(query);
         }
         query.timeRange = aggregate.timeRange();
-        query.lastRun = new Run(isRepeated ? nowNanos - query.lastUseNanos : 0, query.changedRowCount.sumThenReset());
-        query.lastUseNanos = nowNanos;
+        if (!isRepeated || nowNanos - query.lastUseNanos >= MIN_INTERVAL_NANOS) {
+            query.lastRun =
+                    new Run(isRepeated ? nowNanos - query.lastUseNanos : 0, query.changedRowCount.sumThenReset());
+            query.lastUseNanos = nowNanos;
+        }
         queriesByLastUse.addLast(query);
         return isRepeated && !query.isClosed() ? query : null;
     }
@@ -135,6 +144,8 @@ final class AggregateCache {
         private volatile Run lastRun = new Run(0, 0);
         private @Nullable ColumnRange timeRange;
         private long lastUseNanos;
+        private long standbyNumber;
+        private long standbyNanos;
         private long byteCount;
         private boolean isClosed;
 
@@ -144,6 +155,20 @@ final class AggregateCache {
 
         Run getLastRun() {
             return lastRun;
+        }
+
+        synchronized long getStandbyNumber() {
+            return standbyNumber;
+        }
+
+        /** Returns the number of a new refresh of standby sources, or 0 if none is due. */
+        synchronized long claimStandbyNumber() {
+            long nowNanos = clock.getMonotonicNanos();
+            if (standbyNumber > 0 && nowNanos - standbyNanos < STANDBY_INTERVAL_NANOS) {
+                return 0;
+            }
+            standbyNanos = nowNanos;
+            return ++standbyNumber;
         }
 
         void countChangedRows(int rowCount) {

@@ -35,9 +35,7 @@ public final class Aggregations {
         if (query == null || cached == null) {
             return null;
         }
-        if (cached.getLastRun().needsRefresh()) {
-            context.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
-        }
+        context.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
         BlockingOperator merger = new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
         CachedScan scan = new CachedScan(query, cached, sources, context);

@@ -6,27 +6,52 @@ import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An update of a periodic query's cached aggregates, shortly before its next run is expected. That run then corrects them
  * only for the changes since the update. A refresh that is late, fails or never runs affects no answer.
  */
 public final class CacheRefresh {
+    /** Lets the query itself end first. */
+    private static final long STANDBY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ScanAggregate aggregate;
     private final AggregateCache.Query query;
     private final AggregateCache.Run run;
+    /** The number of a refresh of standby sources, or else 0. */
+    private final long standbyNumber;
+
     private final Map<Integer, String> sourceNamesById = new LinkedHashMap<>();
 
     CacheRefresh(ScanAggregate aggregate, AggregateCache.Query query, List<PinnedSource> sources) {
+        this(aggregate, query, 0);
+        sources.forEach(source -> sourceNamesById.put(source.id(), source.name()));
+    }
+
+    private CacheRefresh(ScanAggregate aggregate, AggregateCache.Query query, long standbyNumber) {
         this.aggregate = aggregate;
         this.query = query;
+        this.standbyNumber = standbyNumber;
         run = query.getLastRun();
-        sources.forEach(source -> sourceNamesById.put(source.id(), source.name()));
+    }
+
+    /** Returns whether this refresh would take most of the work out of the query's next run. */
+    public boolean isWorthwhile() {
+        return run.needsRefresh();
+    }
+
+    /** Returns a refresh of sources that another replica reads for this query, or null if they have had a recent one. */
+    public @Nullable CacheRefresh claimStandbyRefresh(Map<Integer, String> standbyNamesById) {
+        CacheRefresh standby = new CacheRefresh(aggregate, query, query.claimStandbyNumber());
+        standby.sourceNamesById.putAll(standbyNamesById);
+        return standby.standbyNumber == 0 ? null : standby;
     }
 
     /** Returns how long after the query's last run the refresh should start. */
     public long getDelayNanos() {
-        return run.getRefreshDelayNanos();
+        return standbyNumber > 0 ? STANDBY_DELAY_NANOS : run.getRefreshDelayNanos();
     }
 
     public ZoneId getTimeZone() {
@@ -39,7 +64,8 @@ public final class CacheRefresh {
 
     /** Returns whether the query has run again or left the cache, so that the refresh is useless. */
     public boolean isObsolete() {
-        return query.isClosed() || query.getLastRun() != run;
+        return query.isClosed()
+                || (standbyNumber > 0 ? query.getStandbyNumber() != standbyNumber : query.getLastRun() != run);
     }
 
     /** Updates the aggregates of one source on the calling thread. Each source may have its own timestamp. */

@@ -23,14 +23,14 @@ public record QueryRuntime(
         Consumer<CacheRefresh> cacheRefresher,
         @Nullable PlanCounters counters) {
     /** Returns the runtime of a fragment of this query that runs on the same node. */
-    public QueryRuntime createFragmentRuntime() {
+    public QueryRuntime createFragmentRuntime(Consumer<CacheRefresh> fragmentRefresher) {
         return new QueryRuntime(
                 task,
                 memory,
                 spillSpace,
                 EvaluationContext.ofTimeZone(evaluationContext.getTimeZone()),
                 isAggregateCacheEnabled,
-                cacheRefresher,
+                fragmentRefresher,
                 counters == null ? null : new PlanCounters());
     }
 }

@@ -24,6 +24,7 @@ import io.livemirror.execution.scan.ThreadedContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -143,6 +144,10 @@ class AggregateCacheTest {
         BlockingOperator merger =
                 new HashAggregation(AggregateLayout.of(node, EvaluationContext.UTC), true, false, lastContext);
         assertThat(refresh.isObsolete()).isFalse();
+        CacheRefresh standby = refresh.claimStandbyRefresh(Map.of(2, "standby"));
+        assertThat(standby.getSourceNamesById()).containsOnlyKeys(2);
+        assertThat(refresh.claimStandbyRefresh(Map.of(2, "standby"))).isNull();
+        nowNanos.addAndGet(1_000_000_000);
         lastContext.runPipeline(
                 new CachedScan(aggregate, cache.findQuery(aggregate), sources, lastContext), merger::createSink);
         assertThat(refresh.isObsolete()).isTrue();
