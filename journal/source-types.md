@@ -39,4 +39,5 @@ mirror cannot produce.
 - `ARRAY[tags]::text[]` had always cast the inner array to text. It took array columns for the generator to reach it.
 - A money default was parsed in the source's locale, although it is stored in C's. That stopped the source.
 - With `hstore` installed, PostgreSQL finds `'...' ? text` ambiguous. The sample tables use `tsvector` instead.
-- Opaque literals made 10% of the generated queries refusals, which tested little. The generator now prefers opaque columns.
+- Opaque types made 9.7% of the generated queries refusals. The guess was that their literals did, but preferring columns only
+  lowered it to 9.1%.

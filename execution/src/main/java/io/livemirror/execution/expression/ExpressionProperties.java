@@ -54,7 +54,10 @@ public final class ExpressionProperties {
     static boolean hasStableCall(Expression expression) {
         return Expressions.containsNode(expression, node -> switch (node) {
             case Call call -> STABLE_FUNCTION_NAMES.contains(call.name());
-            case Cast cast -> cast.type().kind() == TypeKind.MONEY || cast.operand().type().kind() == TypeKind.MONEY || (isCategory(cast, "S") && isCategory(cast.operand(), "DTAE"))
+            case Cast cast ->
+                cast.type().kind() == TypeKind.MONEY
+                        || cast.operand().type().kind() == TypeKind.MONEY
+                        || (isCategory(cast, "S") && isCategory(cast.operand(), "DTAE"))
                         || (isCategory(cast, "DTAE") && isCategory(cast.operand(), "S"));
             default -> false;
         });
