@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.error.SqlState;
@@ -195,6 +196,15 @@ final class DistributedQueryTest extends QueryTestBase {
     }
 
     @Test
+void nearlyFullDiskEndsTheOldestSnapshot() throws InterruptedException {
+QueryResult result = startSuspendedScan();
+cluster.freeDiskBytes.set(1 << 20);
+cluster.disk.refreshFreeBytes();
+waitUntil(() -> cluster.services.values().stream().allMatch(service -> service.listPins().isEmpty()));
+assertThatThrownBy(() -> assertIdRange(result, 3 * ROW_COUNT)).hasMessageContaining("its disk is nearly full");
+}
+
+@Test
     void idleCursorsDoNotBlockAdmission() {
         cluster.insertRows(1000, 10_000, PAYLOAD_LENGTH);
         List<QueryResult> results = IntStream.range(0, 3 * MAX_RUNNING_QUERIES)

@@ -1,5 +1,7 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.core.io.DiskSpace;
+import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.GatewayCatalogs;
@@ -65,7 +67,9 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
                     new ColumnSchema(1, "payload", DataType.TEXT, true, null)),
             List.of(0));
 
-    final TestNetwork network = new TestNetwork();
+    final AtomicLong freeDiskBytes = new AtomicLong(1L << 40);
+final DiskSpace disk = new DiskSpace(1L << 40, freeDiskBytes::get);
+final TestNetwork network = new TestNetwork();
     final Map<Integer, QueryService> services = new TreeMap<>();
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
     volatile Runnable waitListener = () -> {};
@@ -118,7 +122,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
             serviceOptions.put(
                     nodeId,
                     new QueryServiceOptions(
-                            SpillSpace.createUnlimited(nodeDirectory.resolve("spill")),
+                            new SpillSpace(nodeDirectory.resolve("spill"), Long.MAX_VALUE, disk),
                             1L << 30,
                             1L << 30,
                             1L << 29,
