@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.executor.Fragment;
@@ -91,6 +92,7 @@ final class GatherExecution {
         final List<SourceDefinition> sources;
         final RowBuffer heldRows;
         final MemoryReservation windowMemory;
+        final Map<Integer, ByteBuffer> incompleteRows = new HashMap<>();
         boolean canRestart = true;
         boolean hasDeliveredRows;
         /** The late attempt that this one can replace, together with the others of its {@link #hedges}. */
@@ -425,6 +427,10 @@ final class GatherExecution {
             runtime.task().recordRemoteCost(content.getLong());
             return;
         }
+        if (tag == MessageType.ROW_SLICE_TAG) {
+            consumeRowSlice(attempt, content, streamedBatches);
+            return;
+        }
         Batch batch = BatchCodec.decodeBatch(content);
         if (tag != MessageType.UNORDERED_BATCH_TAG && attempt.hedged == null) {
             deliveredRowCounts.merge(tag, (long) batch.rowCount(), Long::sum);
@@ -433,6 +439,22 @@ final class GatherExecution {
             attempt.heldRows.addBatch(batch, content.remaining());
         } else {
             streamedBatches.add(batch);
+        }
+    }
+
+    private void consumeRowSlice(Attempt attempt, ByteBuffer slice, List<Batch> streamedBatches) {
+        int batchTag = slice.getInt();
+        int rowNumber = slice.getInt();
+        int length = slice.getInt();
+        ByteBuffer row = attempt.incompleteRows.computeIfAbsent(rowNumber, _ -> {
+            ThreadBudget.holdBytes(length);
+            return ByteBuffer.allocate(length);
+        });
+        if (!row.put(slice).hasRemaining()) {
+            attempt.incompleteRows.remove(rowNumber);
+            ThreadBudget.reserveForVector(length, 1);
+            consumeEntry(attempt, batchTag, row.flip(), streamedBatches);
+            ThreadBudget.holdBytes(-length);
         }
     }
 

@@ -43,6 +43,8 @@ enum MessageType implements WireConstant {
     static final int COUNTERS_TAG = -2;
     /** The CPU time of the fragment, in nanoseconds. */
     static final int COST_TAG = -3;
+    /** The tag of a long row's batch, a number for the row, the length of the batch, and its next bytes. */
+    static final int ROW_SLICE_TAG = -4;
 
     static final byte RUNNING_STATE = 0;
     static final byte COMPLETE_STATE = 1;

@@ -1,7 +1,5 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
@@ -12,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends a fragment's batches to its gateway, several per message, within a window of unconsumed bytes. Thread-safe. */
@@ -35,6 +34,7 @@ final class ResultSender {
     private final List<ByteBuffer> entries = new ArrayList<>();
     private final AtomicLong allowedBytes = new AtomicLong(MIN_WINDOW_BYTES);
     private final AtomicLong producedBytes = new AtomicLong();
+    private final AtomicInteger slicedRowCount = new AtomicInteger();
     private int bufferedBytes;
     private int nextSequence;
 
@@ -53,16 +53,27 @@ final class ResultSender {
     private void sendPart(int tag, Batch part, long byteCount) {
 
         task.waitForConsumer(byteCount, () -> producedBytes.get() < getAllowedBytes(tag));
-        ThreadBudget.reserveForVector(byteCount, 3);
+        ThreadBudget.reserveForVector(byteCount, 2);
         byte[] entry = BatchCodec.encodeBatch(part, ENTRY_HEADER_BYTES);
-        if (entry.length > Transport.MAX_MESSAGE_BYTES / 2) {
-            throw new LivemirrorException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a row of %d bytes exceeds the limit of %d between nodes"
-                            .formatted(entry.length, Transport.MAX_MESSAGE_BYTES / 2));
+        if (entry.length <= 2 * MAX_BATCH_BYTES) {
+            addEntry(tag, entry);
+            return;
         }
-
-        addEntry(tag, entry);
+        // One message of a long row would take that much of the network's buffers, which the log also needs.
+        int rowNumber = slicedRowCount.incrementAndGet();
+        for (int offset = ENTRY_HEADER_BYTES; offset < entry.length; offset += MESSAGE_BYTES) {
+            task.waitForConsumer(0, () -> producedBytes.get() < allowedBytes.get());
+            int length = Math.min(MESSAGE_BYTES, entry.length - offset);
+            addEntry(
+                    MessageType.ROW_SLICE_TAG,
+                    ByteBuffer.allocate(ENTRY_HEADER_BYTES + 3 * Integer.BYTES + length)
+                            .position(ENTRY_HEADER_BYTES)
+                            .putInt(tag)
+                            .putInt(rowNumber)
+                            .putInt(entry.length - ENTRY_HEADER_BYTES)
+                            .put(entry, offset, length)
+                            .array());
+        }
     }
 
     synchronized void sendLastMessage(List<Map<String, Long>> counters) {

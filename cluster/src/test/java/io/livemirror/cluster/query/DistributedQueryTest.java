@@ -1,7 +1,7 @@
 package io.livemirror.cluster.query;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
@@ -196,15 +196,25 @@ final class DistributedQueryTest extends QueryTestBase {
     }
 
     @Test
-void nearlyFullDiskEndsTheOldestSnapshot() throws InterruptedException {
-QueryResult result = startSuspendedScan();
-cluster.freeDiskBytes.set(1 << 20);
-cluster.disk.refreshFreeBytes();
-waitUntil(() -> cluster.services.values().stream().allMatch(service -> service.listPins().isEmpty()));
-assertThatThrownBy(() -> assertIdRange(result, 3 * ROW_COUNT)).hasMessageContaining("its disk is nearly full");
-}
+    void nearlyFullDiskEndsTheOldestSnapshot() throws InterruptedException {
+        QueryResult result = startSuspendedScan();
+        cluster.freeDiskBytes.set(1 << 20);
+        cluster.disk.refreshFreeBytes();
+        waitUntil(() -> cluster.services.values().stream()
+                .allMatch(service -> service.listPins().isEmpty()));
+        assertThatThrownBy(() -> assertIdRange(result, 3 * ROW_COUNT)).hasMessageContaining("its disk is nearly full");
+    }
 
-@Test
+    @Test
+    void sendsLongRowsInSlices() {
+        cluster.insertRows(1000, 3, 3 << 20);
+        assertIdRange(startQuery(ALL_ROWS), 9);
+        assertIdRange(startQuery(SELF_JOIN), 9);
+        assertThat(countResultBytes(2)).isGreaterThan(18 << 20);
+        assertThat(cluster.network.sentMessages).allMatch(message -> message.length() < 1 << 20);
+    }
+
+    @Test
     void idleCursorsDoNotBlockAdmission() {
         cluster.insertRows(1000, 10_000, PAYLOAD_LENGTH);
         List<QueryResult> results = IntStream.range(0, 3 * MAX_RUNNING_QUERIES)

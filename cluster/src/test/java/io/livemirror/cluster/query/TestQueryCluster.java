@@ -1,7 +1,5 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.core.io.DiskSpace;
-import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.GatewayCatalogs;
@@ -16,6 +14,7 @@ import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
@@ -48,6 +47,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -68,8 +68,8 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
             List.of(0));
 
     final AtomicLong freeDiskBytes = new AtomicLong(1L << 40);
-final DiskSpace disk = new DiskSpace(1L << 40, freeDiskBytes::get);
-final TestNetwork network = new TestNetwork();
+    final DiskSpace disk = new DiskSpace(1L << 40, freeDiskBytes::get);
+    final TestNetwork network = new TestNetwork();
     final Map<Integer, QueryService> services = new TreeMap<>();
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
     volatile Runnable waitListener = () -> {};

@@ -22,6 +22,8 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes,
     /** In a smaller heap, the shares are too small for the write buffers and the log of a few dozen sources. */
     private static final long MIN_HEAP_BYTES = 384L << 20;
 
+    private static final int CONNECTIONS_PER_GIBIBYTE = 700;
+
     public static MemoryLayout divide(long totalBytes) {
         if (totalBytes < MIN_TOTAL_BYTES) {
             throw new LivemirrorException(
@@ -34,6 +36,16 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes,
         long nativeBytes = usableBytes - networkBytes - heapBytes;
         long queryBytes = nativeBytes / 5;
         return new MemoryLayout(heapBytes, networkBytes, nativeBytes - queryBytes, queryBytes);
+    }
+
+    /** Returns the size from which freed native memory goes back to the system at once. Reuse is faster, but needs room. */
+    public static int computeReleaseThresholdBytes(long totalBytes) {
+        return Math.clamp(totalBytes / 2048, 128 << 10, 32 << 20);
+    }
+
+    /** Returns how many SQL connections the JVM's part holds, with the stacks of their threads and of their open cursors. */
+    public static int computeMaxConnectionCount(long totalBytes) {
+        return (int) ((totalBytes * CONNECTIONS_PER_GIBIBYTE) >> 30);
     }
 
     /** Refuses a bound that the machine or the process's cgroup, which has {@code availableBytes}, cannot hold. */

@@ -183,7 +183,10 @@ final class Node {
                 new PgwireOptions(
                         config.createListenAddress(config.node().sqlPort()),
                         createTls(SecurityDirectory::createJdkListenerTls),
-                        security != null)));
+                        security != null,
+                        Math.min(
+                                PgwireOptions.DEFAULT_MAX_CONNECTION_COUNT,
+                                MemoryLayout.computeMaxConnectionCount(config.memoryBytes())))));
         acceptsSql = true;
         // Stops first, while the ingest port can still redirect senders to the new leaders.
         addService(host::transferLeaderships);

@@ -1,7 +1,9 @@
 package io.livemirror.server.node;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.libc.NativeAllocator;
 import io.livemirror.server.cli.ErrorMessages;
+import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.storage.memory.HeapPages;
 import java.io.IOException;
@@ -23,6 +25,7 @@ public final class NodeMain {
         stopWithOwner();
         try {
             NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));
+            NativeAllocator.setReleaseThreshold(MemoryLayout.computeReleaseThresholdBytes(config.memoryBytes()));
             Node node = Node.start(config, NodeMain::haltAfter);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
             // Not earlier, because a collapse blocks the mapping of files, of which a restore maps thousands.

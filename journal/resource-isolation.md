@@ -1,0 +1,43 @@
+# Reserving replay's memory, CPU and disk
+
+## Problem
+
+Legal inputs ended a node: 2,000 updates that omit a 1 MiB value, 491 open cursors, a sorted cross join, one large constant,
+and 285 cached plans. Sixty scans at 3.5 M changes/s gave a p99 lag of 0.4 to 1.4 s.
+
+## Replay
+
+Bounding slices by bytes was not enough: a batch was still applied without a pause, and updates that each supply another
+column make one row larger than any budget. So a batch is applied in steps, long values bypass the heap, and a row that does
+not fit is written to a local file. Sharing an omitted value by reference would save the copies, but would tie write buffers to
+the lifetime of files, and was not built. The 2,000 updates therefore still write 2 GB on each replica.
+
+## Statements
+
+The JVM's per-thread allocation counter would need no calls in functions, but it counts garbage, of which planning makes far
+more than it keeps. Explicit reservations were chosen, with a guard on the whole heap for what they miss.
+
+The generator of expensive statements found what reading had not, on `1g` nodes:
+
+| Finding | Change |
+| --- | --- |
+| A growing computation took the budget to 100%, so reservations of 512 KiB failed | The last tenth is for reservations up to 1 MiB |
+| An `IN` list of 100,000 values needed 25 MB of a 14 MB pool for sessions | Sessions use the query budget |
+| A node reached 1,242 MiB in 7 minutes. At 1,045 MiB, the JVM knew of 861: 312 of native buffers, and stacks had peaked at 92. | A fixed `mmap` threshold for `malloc`, long rows in slices between nodes, and a connection limit by memory |
+
+## CPU
+
+The first throttle cut both pools to a sixteenth or an eighth of their slots whenever their threads waited for a core for a
+quarter of their CPU time. `bench --rate 3500000 --rows 100000000 --duration 20s`, commit 14aadb5, 24 node cores, one run each:
+
+| Scenario | Lag p99 by 10 s (ms) | Added scans per second | Node cores | Other |
+| --- | --- | --- | --- | --- |
+| `default` | 1,873, 42 | | 15.4 | Analysts took 3.6 s at the median. Log writes stalled 9% of the time. |
+| 60 scans | 25, 943 | 0.95 | 16.3 | Log writes stalled 8% of the time. |
+| 600 scans | 39, 79 | 0.75 | 18.3 | |
+| 600 cursors | 705, 145 | | 17.1 | Each fragment was polled every 100 ms. |
+| `dashboard-overload` | Probes timed out | 29 | 15.3 | |
+
+The guess that run queue wait means saturation was wrong: a third of the cores was idle. The throttle now also requires under
+18% of the cores to be idle. Probes starved, probably because deadline order degenerates to arrival order once a round of the
+waiting dashboards exceeds their delay of 50 ms. In the foreground, each doubling of CPU time now adds 500 ms.
