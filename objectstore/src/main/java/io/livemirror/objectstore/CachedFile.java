@@ -1,5 +1,6 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.LocalFile;
 import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
@@ -9,6 +10,9 @@ import java.lang.foreign.MemorySegment;
 final class CachedFile implements ReadableFile {
     /** Usually holds all that opening a data file reads. */
     private static final int METADATA_TAIL_BYTES = 4 * CachedObject.CHUNK_BYTES;
+
+    /** Twice what 1 GB/s needs in flight at a latency of 60 ms. */
+    private static final double READ_AHEAD_WINDOW_BYTES = 128 << 20;
 
     private final ObjectCache cache;
     private final ObjectFetcher fetcher;
@@ -60,7 +64,22 @@ final class CachedFile implements ReadableFile {
 
     @Override
     public void requestRange(long start, long end) {
-        object.reader.requestRange(start, end);
+        CachedObject copy = object;
+        if (copy.requestChunks(start, end)) {
+            copy.reader.requestRange(start, end);
+        } else {
+            startReadAhead(start, end);
+        }
+    }
+
+    @Override
+    public double startReadAhead(long start, long end) {
+        CachedObject copy = object;
+        if (copy.requestChunks(start, end)) {
+            return copy.reader.startReadAhead(start, end);
+        }
+        IoScheduler.startReadAhead(this, start & -CachedObject.CHUNK_BYTES, end, ObjectFetcher.RANGE_BYTES);
+        return (end - start) / READ_AHEAD_WINDOW_BYTES;
     }
 
     private boolean readRange(long start, long end, LocalRead read) throws IOException {
@@ -112,7 +131,7 @@ final class CachedFile implements ReadableFile {
         if (copy.file.isDeleted()) {
             replaceCopy(copy);
         } else if (start < end) {
-            fetcher.copyRange(copy, new CachedObject.Range(start, end));
+            fetcher.downloadRange(copy, new CachedObject.Range(start, end));
             copy.reader.refreshRange(start, end);
         }
     }

@@ -1,12 +1,14 @@
 package io.livemirror.objectstore;
 
 import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.io.IoClass;
+import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.io.WritePacer;
 import io.livemirror.objectstore.CachedObject.Range;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,10 +49,12 @@ final class ObjectFetcher implements AutoCloseable {
         if (object.requestChunks(start, end)) {
             return false;
         }
-        List<Range> ranges;
-        do {
-            ranges = object.beginRead(start, end, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);
-        } while (fetchRanges(object, ranges, true));
+        IoClass.runBlocking(() -> {
+            List<Range> ranges;
+            do {
+                ranges = object.beginRead(start, end, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);
+            } while (fetchRanges(object, ranges, true));
+        });
         return true;
     }
 
@@ -67,18 +71,25 @@ final class ObjectFetcher implements AutoCloseable {
     void scheduleFill(CachedObject object) {
         backgroundFills.execute(() -> {
             try {
-                fillObject(object);
+                IoClass.SCAN.runAction(() -> fillObject(object));
             } catch (IOException e) {
                 LOGGER.debug("{} will be fetched on demand: {}", object.key, e.toString());
             }
         });
     }
 
-    void copyRange(CachedObject object, Range range) throws IOException {
+    void downloadRange(CachedObject object, Range range) throws IOException {
         try (DiskFile target = object.file.openForWriting()) {
-            bucket.copyRange(object.key, range.start(), range.end(), target);
-            // Unsynced data delays the log's fsync on the same disk.
-            target.sync();
+            IoScheduler.DOWNLOADS.runRequest(
+                    range.getByteCount(), () -> bucket.copyRange(object.key, range.start(), range.end(), target));
+        }
+    }
+
+    private static void syncRange(CachedObject object, Range range) throws IOException {
+        try (DiskFile target = object.file.openForWriting()) {
+            WritePacer pacer = new WritePacer(target::sync, 0);
+            pacer.recordWrite(range.getByteCount());
+            pacer.syncWrites();
         }
     }
 
@@ -110,8 +121,9 @@ final class ObjectFetcher implements AutoCloseable {
         return isComplete;
     }
 
-    private static <T> Future<T> startTask(Callable<T> callable) {
-        FutureTask<T> task = new FutureTask<>(callable);
+    private static <T> Future<T> startTask(ScopedValue.CallableOp<T, IOException> action) {
+        IoClass ioClass = IoClass.getCurrent();
+        FutureTask<T> task = new FutureTask<>(() -> ioClass.callAction(action));
         Thread.startVirtualThread(task);
         return task;
     }
@@ -137,7 +149,7 @@ final class ObjectFetcher implements AutoCloseable {
                 return false;
             }
             isReserved = true;
-            copyRange(object, range);
+            downloadRange(object, range);
             isFetched = true;
         } finally {
             object.endFetch(range, isFetched);
@@ -145,6 +157,8 @@ final class ObjectFetcher implements AutoCloseable {
                 cache.releaseBytes(range.getByteCount());
             }
         }
+        // The readers that wait for the range do not wait for this.
+        syncRange(object, range);
         object.markFileIfComplete();
         return true;
     }

@@ -39,7 +39,7 @@ import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 final class S3Bucket implements AutoCloseable {
     private static final int COPY_BUFFER_BYTES = 1 << 17;
     /** A larger object is uploaded in parts, of which S3 allows 10,000. A retry repeats only one part. */
-    private static final long PART_BYTES = 16 << 20;
+    static final long PART_BYTES = 16 << 20;
 
     private static final int MAX_ATTEMPT_COUNT = 4;
     private static final int MAX_CONNECTION_COUNT = 64;

@@ -2,6 +2,7 @@ package io.livemirror.objectstore;
 
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import java.io.IOException;
@@ -28,7 +29,9 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void put(String key, MemorySegment content) throws IOException {
-        bucket.put(key, content);
+        // A large object has one part in flight at a time.
+        IoScheduler.UPLOADS.runRequest(
+                Math.min(content.byteSize(), S3Bucket.PART_BYTES), () -> bucket.put(key, content));
         cache.removeObject(key);
         cache.reserveBytes(content.byteSize());
         CacheFile file = null;

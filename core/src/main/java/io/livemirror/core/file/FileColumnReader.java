@@ -27,6 +27,8 @@ public final class FileColumnReader implements EncodedColumn {
     private static final int MAX_RETAINED_BLOCK_BYTES = 128 << 10;
     /** While the pool is full, a scan adds one in this many of its reads to it, so that only repeated scans displace much. */
     private static final int ADMISSION_INTERVAL = 16;
+    /** After this many consecutive blocks, a reader that has waited for I/O loads the rest of its column in the background. */
+    private static final int READ_AHEAD_BLOCK_COUNT = 3;
 
     private final FileColumn column;
     private final BufferPool pool;
@@ -40,6 +42,10 @@ public final class FileColumnReader implements EncodedColumn {
 
     private int loadedEndIndex;
     private int readBytes = MAX_READ_BYTES;
+    private int readBlockCount;
+    private int sequentialBlockCount;
+    private boolean hasWaited;
+    private boolean isReadingAhead;
 
     FileColumnReader(FileColumn column, BufferPool pool) {
         this.column = column;
@@ -139,6 +145,10 @@ public final class FileColumnReader implements EncodedColumn {
         Extent extent = FileFormat.readBlockExtent(entries, blockIndex);
         BlockHeader header = FileFormat.readBlockHeader(
                 entries, blockIndex, Math.min(BLOCK_ROW_COUNT, column.rowCount - (blockIndex << BLOCK_SHIFT)));
+        if (blockIndex != lastIndex) {
+            readBlockCount++;
+            sequentialBlockCount = blockIndex == lastIndex + 1 ? sequentialBlockCount + 1 : 0;
+        }
         long address = getBuffers().tryPin(blockIndex, !isInLastRead(blockIndex));
         if (address == 0) {
             address = loadBlocks(blockIndex, extent);
@@ -163,6 +173,13 @@ public final class FileColumnReader implements EncodedColumn {
             readBytes /= 2;
         }
         boolean isSequential = blockIndex == lastIndex + 1;
+        if (hasWaited
+                && !isReadingAhead
+                && sequentialBlockCount >= READ_AHEAD_BLOCK_COUNT
+                && IoClass.getCurrent() != IoClass.REPLAY) {
+            isReadingAhead = true;
+            column.file.file().startReadAhead(extent.offset(), column.dictionaryExtent.offset());
+        }
         long maxEndOffset = extent.offset() + (isSequential ? Math.min(readBytes, pool.getMaxPooledBytes()) : 0);
         int endIndex = blockIndex + 1;
         while (endIndex < column.getBlockCount()
@@ -187,7 +204,7 @@ public final class FileColumnReader implements EncodedColumn {
     private long loadSlots(int index, int endIndex, Extent extent, BufferPool.Region region) {
         long endOffset = getExtent(endIndex - 1).getEndOffset();
         // A thread that waits for the disk holds no memory of the pool.
-        column.file.loadRange(extent.offset(), endOffset);
+        hasWaited |= column.file.loadRange(extent.offset(), endOffset);
         try (BufferAllocation allocation = pool.allocateBytes(region, endOffset - extent.offset())) {
             MemorySegment memory = allocation.getMemory();
             MemorySegment first = memory.asSlice(0, extent.size());
@@ -233,6 +250,21 @@ public final class FileColumnReader implements EncodedColumn {
                             getExtent(blockIndex).offset(),
                             getExtent(blockIndex).getEndOffset());
         }
+    }
+
+    /** Returns how many blocks this reader has read. */
+    public int getReadBlockCount() {
+        return readBlockCount;
+    }
+
+    /** Returns whether this reader has waited for the disk or the object store. */
+    public boolean hasWaited() {
+        return hasWaited;
+    }
+
+    /** Loads the whole column in the background; see {@link io.livemirror.core.io.ReadableFile#startReadAhead}. */
+    public double startReadAhead() {
+        return column.file.file().startReadAhead(column.startOffset, column.directoryExtent.getEndOffset());
     }
 
     /** Brings the whole column into the page cache, in large requests. */

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 
 /** An open file with positional access, which any thread may use. */
 public interface DiskFile extends Closeable {
-    int PACED_CHUNK_BYTES = 2 << 20;
 
     /** Fills the remainder of {@code target} from {@code position}, or throws {@link java.io.EOFException}. */
     void read(long position, ByteBuffer target) throws IOException;
@@ -15,16 +14,15 @@ public interface DiskFile extends Closeable {
     /** Writes the remainder of {@code source} at {@code position}. */
     void write(long position, ByteBuffer source) throws IOException;
 
-    /**
-     * Writes {@code content} at {@code position}, and syncs after each chunk. Unsynced data would reach the device later
-     * in one burst, which delays the log's fsync.
-     */
+    /** Writes {@code content} at {@code position} durably, at the pace of a {@link WritePacer}. */
     default void writePaced(long position, MemorySegment content) throws IOException {
-        for (long offset = 0; offset < content.byteSize(); offset += PACED_CHUNK_BYTES) {
-            long chunkBytes = Math.min(PACED_CHUNK_BYTES, content.byteSize() - offset);
+        WritePacer pacer = new WritePacer(this::sync, 0);
+        for (long offset = 0; offset < content.byteSize(); offset += WritePacer.SYNC_INTERVAL_BYTES) {
+            long chunkBytes = Math.min(WritePacer.SYNC_INTERVAL_BYTES, content.byteSize() - offset);
             write(position + offset, content.asSlice(offset, chunkBytes).asByteBuffer());
-            sync();
+            pacer.recordWrite(chunkBytes);
         }
+        pacer.syncWrites();
     }
 
     /** Makes all earlier writes durable. After a failure their state is unknown, so it must not be retried. */

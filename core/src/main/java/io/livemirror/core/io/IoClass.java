@@ -14,6 +14,9 @@ public enum IoClass {
     /** A thread whose class changes with its task. */
     public interface Provider {
         IoClass getIoClass();
+
+        /** Runs {@code action} without occupying a slot of its scheduler. */
+        void runBlocking(Action action) throws IOException;
     }
 
     public interface Action {
@@ -25,6 +28,15 @@ public enum IoClass {
         return CURRENT.isBound()
                 ? CURRENT.get()
                 : Thread.currentThread() instanceof Provider provider ? provider.getIoClass() : REPLAY;
+    }
+
+    /** Runs an action that waits for a device. The calling thread must hold no lock. */
+    public static void runBlocking(Action action) throws IOException {
+        if (Thread.currentThread() instanceof Provider provider) {
+            provider.runBlocking(action);
+        } else {
+            action.run();
+        }
     }
 
     public void runAction(Action action) throws IOException {

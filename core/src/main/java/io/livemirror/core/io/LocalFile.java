@@ -2,7 +2,9 @@ package io.livemirror.core.io;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.livemirror.core.libc.FileCalls;
+import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -21,6 +23,9 @@ public final class LocalFile implements ReadableFile {
                     ? Math.clamp(unix.getMaxFileDescriptorCount() / 4, 64, 65_536)
                     : 64;
     private static final SequencedSet<LocalFile> OPEN_FILES = new LinkedHashSet<>();
+
+    private static final double READ_AHEAD_WINDOW_BYTES = 8 << 20;
+    private static final int READ_AHEAD_TASK_BYTES = 1 << 20;
 
     private final PathResolver resolver;
     private final long byteSize;
@@ -66,6 +71,50 @@ public final class LocalFile implements ReadableFile {
         } finally {
             releaseDescriptor();
         }
+    }
+
+    @Override
+    public boolean loadRange(long start, long end) throws IOException {
+        // Replay waits for nothing, so it need not know whether its read will take I/O.
+        if ((IoClass.getCurrent() == IoClass.REPLAY && end - start <= IoScheduler.DISK_REQUEST_BYTES)
+                || isRangeCached(start, end)) {
+            return false;
+        }
+        IoClass.runBlocking(() -> {
+            for (long position = start & -NativeMemory.OS_PAGE_BYTES;
+                    position < end;
+                    position += IoScheduler.DISK_REQUEST_BYTES) {
+                long requestStart = position;
+                long requestEnd = Math.min(end, position + IoScheduler.DISK_REQUEST_BYTES);
+                if (!isRangeCached(requestStart, requestEnd)) {
+                    IoScheduler.DISK_READS.runRequest(
+                            requestEnd - requestStart, () -> readToPageCache(requestStart, requestEnd));
+                }
+            }
+        });
+        return true;
+    }
+
+    private boolean isRangeCached(long start, long end) throws IOException {
+        int usedDescriptor = acquireDescriptor();
+        try {
+            return start >= end || FileCalls.isRangeCached(usedDescriptor, start, end - start);
+        } finally {
+            releaseDescriptor();
+        }
+    }
+
+    private void readToPageCache(long start, long end) throws IOException {
+        requestRange(start, end);
+        try (Arena arena = Arena.ofConfined()) {
+            readBytes(end - 1, arena.allocate(1));
+        }
+    }
+
+    @Override
+    public double startReadAhead(long start, long end) {
+        IoScheduler.startReadAhead(this, start, end, READ_AHEAD_TASK_BYTES);
+        return (end - start) / READ_AHEAD_WINDOW_BYTES;
     }
 
     @Override

@@ -35,6 +35,14 @@ public interface ReadableFile extends AutoCloseable {
     /** Starts loading a short range, and does not wait for it. */
     default void requestRange(long start, long end) {}
 
+    /**
+     * Loads a range in the background, and returns its share of what one scan should request ahead of its reads. That is
+     * more for a slower source.
+     */
+    default double startReadAhead(long start, long end) {
+        return 1;
+    }
+
     /** Makes the next read of a range, whose checksum has failed, use the original instead of any cached copy. */
     default void refreshRange(long start, long end) throws IOException {}
 

@@ -6,8 +6,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,18 @@ public final class FileCalls {
     private static final @Nullable MethodHandle FALLOCATE = Libc.findLinuxFunction(
             "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
 
+    /** Its number is the same on every architecture. */
+    private static final long SYS_CACHESTAT = 451;
+
+    private static final int CACHESTAT_FIELD_COUNT = 5;
+    private static final @Nullable MethodHandle CACHESTAT = Libc.findLinuxFunction(
+            "syscall",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    private static final int RWF_NOWAIT = 8;
+    private static final @Nullable MethodHandle PREADV2 = Libc.findLinuxFunction(
+            "preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+
     private interface Call {
         long invoke() throws Throwable;
     }
@@ -52,6 +67,29 @@ public final class FileCalls {
     /** Starts reading a range into the page cache. */
     public static void requestRange(int descriptor, long position, long byteCount) {
         adviseRange(descriptor, position, byteCount, POSIX_FADV_WILLNEED);
+    }
+
+    /** Returns whether a range is known to be in the page cache, or on its way there. */
+    public static boolean isRangeCached(int descriptor, long position, long byteCount) {
+        MethodHandle cachestat = CACHESTAT;
+        MethodHandle preadv2 = PREADV2;
+        if (cachestat == null || preadv2 == null) {
+            return false;
+        }
+        long lastPosition = position + byteCount - 1;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment range = arena.allocate(JAVA_LONG, 2 + CACHESTAT_FIELD_COUNT);
+            MemorySegment result = range.asSlice(2 * Long.BYTES);
+            range.setAtIndex(JAVA_LONG, 0, position);
+            range.setAtIndex(JAVA_LONG, 1, byteCount);
+            if (runCall(() -> (long) cachestat.invokeExact(SYS_CACHESTAT, (long) descriptor, range, result, 0L)) == 0) {
+                return result.get(JAVA_LONG, 0) > lastPosition / UnsafeApi.pageSize() - position / UnsafeApi.pageSize();
+            }
+            // Before Linux 6.5, the last byte stands for the range.
+            range.setAtIndex(JAVA_LONG, 0, result.address());
+            range.setAtIndex(JAVA_LONG, 1, 1);
+            return runCall(() -> (long) preadv2.invokeExact(descriptor, range, 1, lastPosition, RWF_NOWAIT)) >= 0;
+        }
     }
 
     public static boolean supportsHoles() {

@@ -2,6 +2,7 @@ package io.livemirror.execution.memory;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.WritePacer;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
 import java.io.EOFException;
@@ -27,12 +28,10 @@ public final class SpillFile implements AutoCloseable {
     /** A smaller file is usually deleted before it reaches the device. */
     private static final long MAX_UNSYNCED_FILE_BYTES = 64 << 20;
 
-    /** Beyond that, writes are synced at this interval, because their writeback in one burst would delay the log's fsync. */
-    private static final long SYNC_INTERVAL_BYTES = 4 << 20;
-
     private final SpillSpace space;
     private final Path directory;
     private final FileChannel channel;
+    private final WritePacer pacer;
     private final List<Extent> extents = new ArrayList<>();
     private long byteCount;
     private long reservedBytes;
@@ -53,6 +52,7 @@ public final class SpillFile implements AutoCloseable {
         } catch (IOException e) {
             throw createError("create", e);
         }
+        pacer = new WritePacer(() -> channel.force(false), MAX_UNSYNCED_FILE_BYTES);
     }
 
     /** Writes {@code batch} and returns its index. */
@@ -73,10 +73,7 @@ public final class SpillFile implements AutoCloseable {
             for (int offset = 0; offset < content.length; ) {
                 offset += channel.write(wrapTransfer(content, offset), position + offset);
             }
-            long end = position + content.length;
-            if (end > MAX_UNSYNCED_FILE_BYTES && end / SYNC_INTERVAL_BYTES != position / SYNC_INTERVAL_BYTES) {
-                channel.force(false);
-            }
+            pacer.recordWrite(content.length);
         } catch (IOException e) {
             throw createError("write", e);
         }

@@ -24,20 +24,28 @@ public final class TableScans implements MorselSource {
     private final OperatorContext context;
     private final List<Morsel> morsels = new ArrayList<>();
 
-    private record Morsel(PinnedSource source, RowGroupView view, int fromRow, int toRow) {}
+    private final List<Morsel> rowGroups = new ArrayList<>();
+    private final ScanReadAhead readAhead;
 
-    private TableScans(TableScan scan, List<ColumnFilter> runtimeFilters, OperatorContext context) {
+    private record Morsel(int rowGroupIndex, PinnedSource source, RowGroupView view, int fromRow, int toRow) {}
+
+    private TableScans(
+            TableScan scan, List<PinnedSource> sources, List<ColumnFilter> runtimeFilters, OperatorContext context) {
         this.scan = scan;
         this.runtimeFilters = runtimeFilters;
         this.context = context;
         filter = ScanFilter.analyzeFilter(scan);
+        listMorsels(sources);
+        readAhead = new ScanReadAhead(
+                scan.columnIds(),
+                rowGroups.stream().map(Morsel::view).toList(),
+                (index, reader, scanner) ->
+                        scanner.canPrune(openColumns(rowGroups.get(index), reader), filter.ranges()));
     }
 
     public static MorselSource open(
             TableScan scan, List<PinnedSource> sources, List<ColumnFilter> runtimeFilters, OperatorContext context) {
-        TableScans source = new TableScans(scan, runtimeFilters, context);
-        source.listMorsels(sources);
-        return source;
+        return new TableScans(scan, sources, runtimeFilters, context);
     }
 
     /** Returns whether the scan's filter names primary keys, so that the index selects its row groups. */
@@ -48,13 +56,12 @@ public final class TableScans implements MorselSource {
     private void listMorsels(List<PinnedSource> sources) {
         Batch keys = KeyLookups.findKeys(scan);
         int tableId = scan.table().id();
-        List<Morsel> rowGroups = new ArrayList<>();
         long totalRowCount = 0;
         for (PinnedSource source : sources) {
             for (RowGroupView view : keys == null
                     ? source.pin().getRowGroups(tableId)
                     : source.pin().findRowGroups(tableId, keys)) {
-                rowGroups.add(new Morsel(source, view, 0, view.getRowCount()));
+                rowGroups.add(new Morsel(rowGroups.size(), source, view, 0, view.getRowCount()));
                 totalRowCount += view.getRowCount();
             }
         }
@@ -65,7 +72,11 @@ public final class TableScans implements MorselSource {
         for (Morsel rowGroup : rowGroups) {
             for (int fromRow = 0; fromRow < rowGroup.toRow; fromRow += morselRowCount) {
                 morsels.add(new Morsel(
-                        rowGroup.source, rowGroup.view, fromRow, Math.min(rowGroup.toRow, fromRow + morselRowCount)));
+                        rowGroup.rowGroupIndex,
+                        rowGroup.source,
+                        rowGroup.view,
+                        fromRow,
+                        Math.min(rowGroup.toRow, fromRow + morselRowCount)));
             }
         }
     }
@@ -81,9 +92,14 @@ public final class TableScans implements MorselSource {
         return (morselIndex, sink) -> scanMorsel(morsels.get(morselIndex), scanner, sink);
     }
 
+    private EncodedColumn[] openColumns(Morsel morsel, RowGroupReader reader) {
+        return ScanColumns.openColumns(scan, morsel.source, reader, morsel.view.getRowCount());
+    }
+
     private void scanMorsel(Morsel morsel, RowGroupScanner scanner, BatchSink sink) {
+        readAhead.startMorsel(morsel.rowGroupIndex, scanner);
         try (RowGroupReader reader = morsel.view.openReader()) {
-            EncodedColumn[] columns = ScanColumns.openColumns(scan, morsel.source, reader, morsel.view.getRowCount());
+            EncodedColumn[] columns = openColumns(morsel, reader);
             boolean isPruned = scanner.canPrune(columns, filter.ranges());
             if (morsel.fromRow == 0) {
                 context.addCounter(isPruned ? "Row groups pruned" : "Row groups scanned", 1);
@@ -91,6 +107,7 @@ public final class TableScans implements MorselSource {
             if (!isPruned) {
                 scanner.scanVisibleRows(morsel.view, columns, filter.ranges(), morsel.fromRow, morsel.toRow, sink);
                 scanner.reportScannedRows();
+                readAhead.finishMorsel(reader, EncodedColumn.countBlocks(morsel.toRow - morsel.fromRow));
             }
         }
     }

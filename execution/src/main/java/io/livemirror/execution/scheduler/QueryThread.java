@@ -6,9 +6,11 @@ import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.PooledThreadBudget;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,21 @@ final class QueryThread extends Thread implements IoClass.Provider {
     @Override
     public IoClass getIoClass() {
         return currentTask != null && currentTask.hasFreshnessLimit() ? IoClass.FRESH_QUERY : IoClass.SCAN;
+    }
+
+    @Override
+    public void runBlocking(IoClass.Action action) throws IOException {
+        Optional<IOException> failure = Objects.requireNonNull(currentTask).callBlocking(() -> {
+            try {
+                action.run();
+                return Optional.empty();
+            } catch (IOException e) {
+                return Optional.of(e);
+            }
+        });
+        if (failure.isPresent()) {
+            throw failure.get();
+        }
     }
 
     boolean isInBackground() {

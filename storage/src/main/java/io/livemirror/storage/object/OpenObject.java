@@ -46,6 +46,11 @@ final class OpenObject implements ReadableFile {
     }
 
     @Override
+    public double startReadAhead(long start, long end) {
+        return getFile().startReadAhead(start, end);
+    }
+
+    @Override
     public void refreshRange(long start, long end) throws IOException {
         getFile().refreshRange(start, end);
     }
