@@ -9,7 +9,7 @@ import io.livemirror.core.memory.HeapShare;
  *
  * @param heapBytes the Java heap, which {@link HeapShare} divides
  * @param networkBytes direct buffers of the network and the write-ahead log
- * @param storageBytes write buffers and the hash tables of primary indexes
+ * @param storageBytes write buffers, the hash tables of primary indexes and the buffer pool
  * @param queryBytes the native buffers of queries
  */
 public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes, long queryBytes) {
@@ -53,7 +53,7 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes,
         if (totalBytes > availableBytes) {
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
-                    "memory: %dm is more than the %dm that this machine or container has; lower it, and leave room for the page cache"
+                    "memory: %dm is more than the %dm that this machine or container has; lower it, and leave a fifth to the operating system"
                             .formatted(totalBytes >> 20, availableBytes >> 20));
         }
     }

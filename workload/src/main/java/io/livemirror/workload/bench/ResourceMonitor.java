@@ -71,17 +71,9 @@ final class ResourceMonitor implements AutoCloseable {
         return ResourceSample.computeRate(samples, window, field);
     }
 
-    /** Returns null without a local cluster. */
-    @Nullable
-    MappedFileUsage measureMappedFiles() {
-        return cluster == null
-                ? null
-                : MappedFileUsage.parseMappings(
-                        cluster.listProcesses().stream()
-                                .flatMap(process ->
-                                        readProcessFile(process, "maps").lines())
-                                .toList(),
-                        cluster.getDirectory().toAbsolutePath().toString());
+    /** Returns the size of all files of a local cluster, or NaN without one. */
+    double measureDiskBytes() {
+        return cluster == null ? Double.NaN : cluster.measureDiskBytes();
     }
 
     @Override
@@ -98,7 +90,7 @@ final class ResourceMonitor implements AutoCloseable {
         double[] tableSums = IntStream.range(0, 4)
                 .mapToDouble(index -> tables.isEmpty() ? Double.NaN : WorkloadQuery.sumColumn(tables, index))
                 .toArray();
-        double diskBytes = cluster == null ? Double.NaN : cluster.measureDiskBytes();
+        double diskBytes = measureDiskBytes();
         List<ProcessHandle> processes = cluster == null ? List.of() : cluster.listProcesses();
         return new ResourceSample(
                 Timestamps.getCurrentMicros(),

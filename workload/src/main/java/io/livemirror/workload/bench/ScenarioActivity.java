@@ -121,11 +121,12 @@ final class ScenarioActivity {
 
     /** Scans start throughout the first half of the window, and all end with it. */
     private void runSlowScans(int scanCount) {
-        reportMappedFiles("snapshot_disk_gib", MappedFileUsage::existingBytes);
+        double initialBytes = monitor.measureDiskBytes();
+        report.putFigure("snapshot_disk_gib", initialBytes / (1 << 30));
         CompletableFuture<Void> retentionReport = CompletableFuture.runAsync(
                 () -> {
                     Timestamps.sleepUntil(window.interpolateTime(0.9));
-                    reportMappedFiles("retained_disk_gib", MappedFileUsage::deletedBytes);
+                    report.putFigure("retained_disk_gib", (monitor.measureDiskBytes() - initialBytes) / (1 << 30));
                 },
                 Thread::startVirtualThread);
         List<Observation> scans = runInParallel(scanCount, index -> {
@@ -136,12 +137,7 @@ final class ScenarioActivity {
         requireAnswers(scans);
         retentionReport.join();
         Timestamps.sleepUntil(Timestamps.getCurrentMicros() + RELEASE_WAIT_MICROS);
-        reportMappedFiles("retained_disk_after_scans_gib", MappedFileUsage::deletedBytes);
-    }
-
-    private void reportMappedFiles(String figureName, ToDoubleFunction<MappedFileUsage> field) {
-        MappedFileUsage usage = monitor.measureMappedFiles();
-        report.putFigure(figureName, usage == null ? null : field.applyAsDouble(usage) / (1 << 30));
+        report.putFigure("retained_disk_after_scans_gib", (monitor.measureDiskBytes() - initialBytes) / (1 << 30));
     }
 
     /** Each client sends its next query when the last has ended, and stops at a failure other than a stale snapshot. */
