@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * A pinned buffer is neither moved nor evicted. A reader of a few bytes needs no pin: it reads them, and then checks that
  * the slot still has the same address and version.
  */
-public final class BufferTable {
+public class BufferTable {
     /** Every buffer starts at a multiple of this. */
     public static final int ALIGNMENT = 64;
 
@@ -37,6 +37,11 @@ public final class BufferTable {
     /** Returns the argument of {@link #getAddress} and {@link #isUnchanged}. */
     public long readSlot(int index) {
         return (long) SLOTS.getAcquire(slots, index);
+    }
+
+    /** Returns a meaningless value that depends on a slot, so that a batch can load it early. */
+    public long touchSlot(int index) {
+        return slots[index];
     }
 
     /** Returns the address in a slot, or 0 if its buffer is absent. */

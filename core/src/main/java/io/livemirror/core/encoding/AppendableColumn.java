@@ -4,6 +4,7 @@ import io.livemirror.core.encoding.BlockEncoder.EncodedBlock;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
@@ -24,6 +25,7 @@ public final class AppendableColumn implements EncodedColumn {
     private static final int MAX_DICTIONARY_SIZE = 512;
 
     private final DataType type;
+    private int maxByteLength;
     private final SegmentAllocator allocator;
     private final BlockEncoder encoder = new BlockEncoder(MAX_DICTIONARY_SIZE);
     private final BooleanSupplier isUnread;
@@ -101,6 +103,7 @@ public final class AppendableColumn implements EncodedColumn {
     public void append(ColumnVector vector, int offset, int count) {
         int end = offset + count;
         int position = offset;
+        maxByteLength = Math.max(maxByteLength, findMaxLength(vector, offset, end));
         while (position < end) {
             if (largeTail != null) {
                 appendBytes(
@@ -130,8 +133,31 @@ public final class AppendableColumn implements EncodedColumn {
         }
     }
 
+    private static int findMaxLength(ColumnVector vector, int from, int to) {
+        int maxLength = 0;
+        if (vector instanceof BytesVector bytes) {
+            for (int index = from; index < to; index++) {
+                maxLength = Math.max(maxLength, bytes.lengths()[index]);
+            }
+        } else if (vector instanceof DictionaryVector coded) {
+            for (int index = from; index < to; index++) {
+                maxLength = coded.isNull(index)
+                        ? maxLength
+                        : Math.max(maxLength, coded.dictionary().lengths()[coded.codes()[index]]);
+            }
+        }
+        return maxLength;
+    }
+
+    /** For the writer, or after the last append. */
+    @Override
+    public int getMaxByteLength() {
+        return maxByteLength;
+    }
+
     /** Appends one byte string or a null, without a copy on the heap if it is long. */
     public void appendBytes(@Nullable MemorySegment value) {
+        maxByteLength = Math.max(maxByteLength, value == null ? 0 : Math.toIntExact(value.byteSize()));
         if (largeTail == null && !tryStartLargeTail(value == null ? 0 : value.byteSize())) {
             byte[] bytes = value == null ? new byte[0] : value.toArray(Layouts.BYTE);
             append(new BytesVector(bytes, new int[1], new int[] {bytes.length}, new boolean[] {value == null}), 0, 1);

@@ -71,6 +71,11 @@ public final class ConstantColumn implements EncodedColumn {
     }
 
     @Override
+    public int getMaxByteLength() {
+        return getByteLength(0);
+    }
+
+    @Override
     public ColumnBlock getBlock(int blockIndex) {
         return block;
     }

@@ -54,6 +54,11 @@ public interface EncodedColumn {
         return getBlock(rowIndex >>> BLOCK_SHIFT).getByteLength(rowIndex & BLOCK_MASK);
     }
 
+    /** Returns an upper bound of {@link #getByteLength} for all rows, without reading them. */
+    default int getMaxByteLength() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Returns the total length of the byte strings {@code rowIndexes[from..to)}. */
     default long sumByteLengths(int[] rowIndexes, int from, int to) {
         long byteCount = 0;

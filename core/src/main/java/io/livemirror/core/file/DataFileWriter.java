@@ -62,6 +62,11 @@ public final class DataFileWriter {
             output.write(ZEROS, 0, padding);
             position += padding;
             boolean isLarge = type.getPhysicalType() != PhysicalType.LONG
+                    && ranges.stream()
+                                    .mapToLong(
+                                            range -> (long) range.column.getMaxByteLength() * (range.to - range.from))
+                                    .sum()
+                            > LargeBytesBlock.THRESHOLD_BYTES
                     && ranges.stream().mapToLong(SliceRange::sumByteLengths).sum() > LargeBytesBlock.THRESHOLD_BYTES;
             statistics = statistics.merge(
                     isLarge ? writeLargeBlock(ranges, directory) : writeBlock(ranges, encoder, buffer, directory));

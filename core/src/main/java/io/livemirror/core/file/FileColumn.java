@@ -29,6 +29,9 @@ final class FileColumn {
     final Extent directoryExtent;
     final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
 
+    /** Negative until a reader has computed it. */
+    volatile int maxByteLength = -1;
+
     private volatile SoftReference<@Nullable Dictionary> dictionary = NO_DICTIONARY;
     /** The pool keeps the table reachable while it has one of its buffers. */
     private volatile WeakReference<@Nullable BufferTable> buffers = NO_BUFFERS;

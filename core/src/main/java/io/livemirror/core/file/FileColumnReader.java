@@ -11,7 +11,9 @@ import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,31 @@ public final class FileColumnReader implements EncodedColumn {
             block = pinBlock(blockIndex);
         }
         return block;
+    }
+
+    @Override
+    public int getMaxByteLength() {
+        if (column.maxByteLength < 0) {
+            column.maxByteLength = column.type.getPhysicalType() == PhysicalType.LONG ? 0 : computeMaxByteLength();
+        }
+        return column.maxByteLength;
+    }
+
+    private int computeMaxByteLength() {
+        long maxLength = column.dictionaryExtent.size() == 0
+                ? 0
+                : Arrays.stream(column.dictionarySupplier.get().values().lengths())
+                        .max()
+                        .orElse(0);
+        for (int blockIndex = 0; blockIndex < column.getBlockCount(); blockIndex++) {
+            BlockHeader header = FileFormat.readBlockHeader(getDirectory(), blockIndex, BLOCK_ROW_COUNT);
+            if (header.encoding() == BlockHeader.Encoding.BYTES) {
+                maxLength = Math.max(
+                        maxLength,
+                        header.prefixLength() + Math.min(header.statistics().maximum(), Integer.MAX_VALUE));
+            }
+        }
+        return (int) Math.min(maxLength, Integer.MAX_VALUE);
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
  * A range of a file that has one checksum, and is read a few bytes at a time through pages in the pool. Opening it
  * verifies the whole range and computes a checksum for each page, against which every later load is verified. Thread-safe.
  */
-public final class PagedRange {
+public final class PagedRange extends BufferTable {
     public static final int PAGE_BYTES = NativeMemory.OS_PAGE_BYTES;
 
     private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_BYTES);
@@ -26,22 +26,25 @@ public final class PagedRange {
     private final long position;
     private final long byteSize;
     private final int[] pageChecksums;
-    private final BufferTable pages;
 
     public PagedRange(
             CheckedFile file, BufferPool pool, long position, long byteSize, int checksum, String description) {
+        super(countPages(byteSize));
         this.file = file;
         this.pool = pool;
         this.position = position;
         this.byteSize = byteSize;
-        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(byteSize, PAGE_BYTES))];
+        int[] checksums = new int[countPages(byteSize)];
         file.verifyRange(position, byteSize, checksum, description, (offset, chunk) -> {
             for (long start = 0; start < chunk.byteSize(); start += PAGE_BYTES) {
                 checksums[getPageIndex(offset + start)] = CheckedFile.computeChecksum(slicePage(chunk, start));
             }
         });
         pageChecksums = checksums;
-        pages = new BufferTable(checksums.length);
+    }
+
+    private static int countPages(long byteSize) {
+        return Math.toIntExact(Math.ceilDiv(byteSize, PAGE_BYTES));
     }
 
     private static int getPageIndex(long offset) {
@@ -60,11 +63,11 @@ public final class PagedRange {
     public long readLong(long offset) {
         int pageIndex = getPageIndex(offset);
         int pageOffset = (int) offset & (PAGE_BYTES - 1);
-        long slot = pages.readSlot(pageIndex);
+        long slot = readSlot(pageIndex);
         long address = BufferTable.getAddress(slot);
         if (address != 0 && pageOffset <= PAGE_BYTES - Long.BYTES) {
             long value = NativeMemory.getLong(address + pageOffset);
-            if (pages.isUnchanged(pageIndex, slot)) {
+            if (isUnchanged(pageIndex, slot)) {
                 return value;
             }
         }
@@ -80,19 +83,24 @@ public final class PagedRange {
             return readPinnedLong(alignedOffset) >>> shift
                     | readPinnedLong(alignedOffset + Long.BYTES) << (Long.SIZE - shift);
         }
-        long address = pages.tryPin(pageIndex, false);
+        long address = tryPin(pageIndex, false);
         if (address == 0) {
             long start = offset - pageOffset;
             long byteCount = Math.min(PAGE_BYTES, byteSize - start);
             file.loadRange(position + start, position + start + byteCount);
             try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, byteCount)) {
                 readLoadedPages(start, allocation.getMemory());
-                address = allocation.publishAndPin(pages, pageIndex, allocation.getMemory());
+                address = allocation.publishAndPin(this, pageIndex, allocation.getMemory());
             }
         }
         long value = NativeMemory.getLong(address + pageOffset);
-        pages.releasePin(pageIndex);
+        releasePin(pageIndex);
         return value;
+    }
+
+    /** Returns a meaningless value that depends on what {@link #getTouchAddress} reads. */
+    public long touchPageSlot(long offset) {
+        return touchSlot(getPageIndex(offset));
     }
 
     /**
@@ -100,13 +108,13 @@ public final class PagedRange {
      * processor's cache. The address is always readable, but the value at it is meaningless.
      */
     public long getTouchAddress(long offset) {
-        long address = pages.markReferenced(getPageIndex(offset));
+        long address = markReferenced(getPageIndex(offset));
         return (address == 0 ? PLACEHOLDER_ADDRESS : address) + (offset & (PAGE_BYTES - Long.BYTES));
     }
 
     /** Starts reading the page at {@code offset}, unless it is in the pool. Returns whether it is not. */
     public boolean requestPage(long offset) {
-        if (pages.markReferenced(getPageIndex(offset)) != 0) {
+        if (markReferenced(getPageIndex(offset)) != 0) {
             return false;
         }
         long start = offset & -PAGE_BYTES;
@@ -146,7 +154,7 @@ public final class PagedRange {
                 MemorySegment memory = allocation.getMemory();
                 readLoadedPages(offset, memory);
                 for (long start = 0; start < memory.byteSize(); start += PAGE_BYTES) {
-                    allocation.publishBuffer(pages, getPageIndex(offset + start), slicePage(memory, start));
+                    allocation.publishBuffer(this, getPageIndex(offset + start), slicePage(memory, start));
                 }
             }
         }
@@ -154,6 +162,6 @@ public final class PagedRange {
 
     /** Lets the pool reuse the pages' memory. The owner closes the file. */
     public void releasePages() {
-        pages.markClosed();
+        markClosed();
     }
 }

@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
  * waits only for the bytes that are in flight. journal/buffer-pool.md has the measurements behind the bounds.
  */
 public final class IoScheduler {
-    public static final int DISK_REQUEST_BYTES = Integer.getInteger("rq", 256) << 10;
-    public static final IoQueue DISK_READS = new IoQueue(Integer.getInteger("fl", 1024) << 10, 32);
+    public static final int DISK_REQUEST_BYTES = 256 << 10;
+    public static final IoQueue DISK_READS = new IoQueue(6 * DISK_REQUEST_BYTES, 32);
     public static final IoQueue DISK_WRITES = new IoQueue(8 << 20, 32);
     /** Together, these leave some of the object store's 64 connections to replay and the catalog. */
     public static final IoQueue DOWNLOADS = new IoQueue(64 << 20, 40);

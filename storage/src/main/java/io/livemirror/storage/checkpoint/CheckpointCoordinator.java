@@ -190,8 +190,9 @@ public final class CheckpointCoordinator {
     /** Returns whether a restore of the last committed checkpoint is known to read {@code name}. */
     public boolean isCommitted(ObjectName name) {
         Committed last = committed;
-        return name.equals(unreadName)
-                || (last != null
+        return unreadName != null
+                ? name.equals(unreadName)
+                : (last != null
                         && (name.equals(last.name)
                                 || last.garbage.referencedNames().contains(name)));
     }

@@ -96,12 +96,12 @@ public final class IndexRun implements AutoCloseable {
 
     /** Returns a meaningless value that depends on the array lengths, on which {@link #touchSummaries} branches. */
     long touchArrayLengths() {
-        return (long) summaries.length + partitions.length;
+        return (long) summaries.length + partitions.length + payload.getByteSize();
     }
 
     /** Returns a meaningless value that depends on the lines that a search for partitions reads. */
     long touchSummaries() {
-        return CacheLines.touchArray(summaries);
+        return CacheLines.touchArray(summaries) + payload.touchPageSlot(0);
     }
 
     /** Stores those of the first {@code count} of {@code indexes} whose codes are in bounds, and returns how many. */

@@ -126,6 +126,7 @@ public final class RunProber {
 
     /** Reads the value at each candidate's offset. */
     private void readValues(IndexRun[] runs) {
+        touchPageSlots(runs);
         for (int index = 0; index < candidateCount; index++) {
             addresses[index] = getPayload(runs, index).getTouchAddress(offsets[index]);
         }
@@ -133,6 +134,14 @@ public final class RunProber {
         for (int index = 0; index < candidateCount; index++) {
             values[index] = getPayload(runs, index).readLong(offsets[index]);
         }
+    }
+
+    private void touchPageSlots(IndexRun[] runs) {
+        long bits = 0;
+        for (int index = 0; index < candidateCount; index++) {
+            bits += getPayload(runs, index).touchPageSlot(offsets[index]);
+        }
+        touchedBits = bits;
     }
 
     private void applyFilters(IndexRun[] runs) {
@@ -203,10 +212,14 @@ public final class RunProber {
     /** Loads both ends of each range, which are often in different cache lines. */
     private void loadBuckets(IndexRun[] runs) {
         for (int index = 0; index < candidateCount; index++) {
+            offsets[index] = getPartition(runs, index).getEntryOffset(bucketBounds[index] & 0xFFFF);
+        }
+        touchPageSlots(runs);
+        for (int index = 0; index < candidateCount; index++) {
             RunPartition partition = getPartition(runs, index);
             int start = bucketBounds[index] & 0xFFFF;
             PagedRange payload = getPayload(runs, index);
-            addresses[2 * index] = payload.getTouchAddress(partition.getEntryOffset(start));
+            addresses[2 * index] = payload.getTouchAddress(offsets[index]);
             addresses[2 * index + 1] = payload.getTouchAddress(partition.getEntryOffset(start + rangeLengths[index]));
         }
         CacheLines.loadAddresses(addresses, 2 * candidateCount, values);

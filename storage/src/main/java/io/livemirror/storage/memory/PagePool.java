@@ -2,12 +2,9 @@ package io.livemirror.storage.memory;
 
 import io.livemirror.core.memory.NativeMemory;
 import java.util.BitSet;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -27,10 +24,13 @@ final class PagePool implements AutoCloseable {
     /** The allocation of each slab, or 0 if it has been released. */
     private final LongArrayList allocations = new LongArrayList();
 
-    private final NavigableMap<Long, Integer> slabIndexesByAddress = new TreeMap<>();
+    /** For the address of each huge page, the index of its first page. */
+    private final Long2LongHashMap pageIndexesByAddress = new Long2LongHashMap(-1);
+
     private final BitSet freePages = new BitSet();
     private final AtomicLong freeBytes = new AtomicLong();
     private volatile boolean mayHaveEmptySlab;
+    private int slabCount;
     private int lastFreedIndex;
     private boolean isPreparingSlab;
     private boolean isClosed;
@@ -52,7 +52,7 @@ final class PagePool implements AutoCloseable {
             page = alignSlab(allocations.getLong(pageIndex / SLAB_PAGE_COUNT))
                     + (long) (pageIndex % SLAB_PAGE_COUNT) * PAGE_BYTES;
             boolean isLow = freeBytes.addAndGet(-PAGE_BYTES) < reserveBytes;
-            shouldPrepareSlab = isLow && !isPreparingSlab && slabIndexesByAddress.size() > 1;
+            shouldPrepareSlab = isLow && !isPreparingSlab && slabCount > 1;
             isPreparingSlab |= shouldPrepareSlab;
         }
         if (shouldPrepareSlab) {
@@ -63,18 +63,18 @@ final class PagePool implements AutoCloseable {
 
     /** A hash table rebuilds a page by freeing and allocating it, and the same page is still in the processor's cache. */
     private int choosePageIndex() {
-        long usedPageCount = (long) slabIndexesByAddress.size() * SLAB_PAGE_COUNT - getFreeBytes() / PAGE_BYTES;
+        long usedPageCount = (long) slabCount * SLAB_PAGE_COUNT - getFreeBytes() / PAGE_BYTES;
         return freePages.get(lastFreedIndex) && lastFreedIndex <= usedPageCount + usedPageCount / 4
                 ? lastFreedIndex
                 : freePages.nextSetBit(0);
     }
 
     synchronized void freePage(long page) {
-        Map.Entry<Long, Integer> slab = Objects.requireNonNull(slabIndexesByAddress.floorEntry(page));
-        lastFreedIndex = slab.getValue() * SLAB_PAGE_COUNT + (int) ((page - slab.getKey()) / PAGE_BYTES);
+        lastFreedIndex = (int) (pageIndexesByAddress.get(page & -NativeMemory.HUGE_PAGE_BYTES)
+                + page % NativeMemory.HUGE_PAGE_BYTES / PAGE_BYTES);
         freePages.set(lastFreedIndex);
         freeBytes.addAndGet(PAGE_BYTES);
-        if (isSlabEmpty(slab.getValue())) {
+        if (isSlabEmpty(lastFreedIndex / SLAB_PAGE_COUNT)) {
             mayHaveEmptySlab = true;
         }
     }
@@ -100,7 +100,10 @@ final class PagePool implements AutoCloseable {
             if (isSlabEmpty(slabIndex)) {
                 freePages.clear(slabIndex * SLAB_PAGE_COUNT, (slabIndex + 1) * SLAB_PAGE_COUNT);
                 freeBytes.addAndGet(-SLAB_BYTES);
-                slabIndexesByAddress.remove(alignSlab(allocations.getLong(slabIndex)));
+                slabCount--;
+                for (long offset = 0; offset < SLAB_BYTES; offset += NativeMemory.HUGE_PAGE_BYTES) {
+                    pageIndexesByAddress.remove(alignSlab(allocations.getLong(slabIndex)) + offset);
+                }
                 return allocations.setLong(slabIndex, 0);
             }
         }
@@ -145,7 +148,11 @@ final class PagePool implements AutoCloseable {
         }
         int slabIndex = allocations.indexOf(0L);
         allocations.setLong(slabIndex, allocation);
-        slabIndexesByAddress.put(alignSlab(allocation), slabIndex);
+        slabCount++;
+        for (long offset = 0; offset < SLAB_BYTES; offset += NativeMemory.HUGE_PAGE_BYTES) {
+            pageIndexesByAddress.put(
+                    alignSlab(allocation) + offset, (long) slabIndex * SLAB_PAGE_COUNT + offset / PAGE_BYTES);
+        }
         freePages.set(slabIndex * SLAB_PAGE_COUNT, (slabIndex + 1) * SLAB_PAGE_COUNT);
         freeBytes.addAndGet(SLAB_BYTES);
     }

@@ -1,16 +1,37 @@
 package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.storage.memory.ReferenceCounted;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a row group. The row group and each open reader hold one reference. */
 public abstract sealed class RowData extends ReferenceCounted permits WriteBuffer, FileData {
+    private long maxRowBytes;
+    private int boundSchemaVersion;
+    private int boundRowCount = -1;
+
     public abstract int getRowCount();
 
     public abstract long getByteSize();
 
     public abstract int getSchemaVersion();
+
+    /** Returns an upper bound of the total length of one row's byte strings in {@code schema}. For the replay thread. */
+    public final long getMaxRowBytes(TableSchema schema) {
+        if (boundSchemaVersion != schema.version() || boundRowCount != getRowCount()) {
+            try (RowReader reader = openReader()) {
+                maxRowBytes = schema.columns().stream()
+                        .filter(column -> column.type().getPhysicalType() != PhysicalType.LONG)
+                        .mapToLong(column -> reader.getAdaptedColumn(column).getMaxByteLength())
+                        .sum();
+            }
+            boundSchemaVersion = schema.version();
+            boundRowCount = getRowCount();
+        }
+        return maxRowBytes;
+    }
 
     /** Returns a column of which only the type and the statistics may be read, or null if the rows were stored without it. */
     public abstract @Nullable EncodedColumn peekColumn(int columnId);

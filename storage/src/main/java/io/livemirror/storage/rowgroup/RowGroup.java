@@ -167,7 +167,7 @@ public final class RowGroup {
 
     /** Like {@link #touchFields}, for the objects that a deletion reaches from this one. */
     public long touchParts() {
-        return chain.touchFields() + rowIds.getTouchAddress(0) + liveBits.length;
+        return chain.touchFields() + rowIds.touchPageSlot(0) + liveBits.length;
     }
 
     /** Returns the bitmap word of a row. */

@@ -131,10 +131,16 @@ public final class RowIdMap {
 
     /** Returns an address whose load brings what {@link #findRowIndex} needs for {@code rowId} into the processor's cache. */
     public long getTouchAddress(long rowId) {
-        int wordIndex = (int) ((rowId - firstRowId) >>> IDS_PER_WORD_SHIFT);
-        return content == null
-                ? NO_WORDS.address()
-                : content.getTouchAddress(getWordOffset(Math.max(0, Math.min(wordIndex, wordCount - 1))));
+        return content == null ? NO_WORDS.address() : content.getTouchAddress(getNearestWordOffset(rowId));
+    }
+
+    /** Returns a meaningless value that depends on what {@link #getTouchAddress} reads. */
+    public long touchPageSlot(long rowId) {
+        return content == null ? 0 : content.touchPageSlot(getNearestWordOffset(rowId));
+    }
+
+    private long getNearestWordOffset(long rowId) {
+        return getWordOffset(Math.max(0, Math.min((int) ((rowId - firstRowId) >>> IDS_PER_WORD_SHIFT), wordCount - 1)));
     }
 
     /** Requests the pages that {@link #findRowIndex} needs for {@code rowId}, and returns whether to wait for them. */

@@ -28,6 +28,8 @@ final class ChangeReplayer {
 
     /** A slice ends with the row that takes it above this size. A larger row is a slice of its own. */
     private static final long SLICE_BYTES = 2 << 20;
+    /** Measuring a stored row takes a cache miss per column, so up to this size the bound of its row group is used. */
+    private static final long MAX_UNMEASURED_ROW_BYTES = 8 << 10;
 
     private final long[] codes = new long[2 * MAX_SLICE_CHANGE_COUNT];
     private final RowLocator locator = new RowLocator(codes.length);
@@ -196,6 +198,10 @@ final class ChangeReplayer {
             long replacedOffset = locator.getRowId(probeIndex) - sliceFirstRowId;
             if (replacedOffset >= 0) {
                 return suppliedBytes + rowSizes[(int) replacedOffset];
+            }
+            long maxStoredBytes = group.getData().getMaxRowBytes(changes.schema());
+            if (maxStoredBytes <= MAX_UNMEASURED_ROW_BYTES) {
+                return suppliedBytes + maxStoredBytes;
             }
             try (RowReader stored = group.openData()) {
                 return suppliedBytes

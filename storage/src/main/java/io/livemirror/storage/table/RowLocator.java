@@ -168,6 +168,9 @@ final class RowLocator {
             bits += rowGroups[index].getChain().touchFields();
         }
         for (int index = 0; index < count; index++) {
+            bits += rowGroups[index].getRowIds().touchPageSlot(candidateRowIds[index]);
+        }
+        for (int index = 0; index < count; index++) {
             words[index] = rowGroups[index].getRowIds().getTouchAddress(candidateRowIds[index]);
         }
         CacheLines.loadAddresses(words, count, words);

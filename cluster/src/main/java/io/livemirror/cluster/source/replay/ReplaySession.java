@@ -22,6 +22,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -143,7 +144,8 @@ public final class ReplaySession {
         String key = switch (failure) {
             case UnreadableFileException error -> error.getFileName();
             // A member that is catching up may not know yet that its checkpoint has been replaced.
-            case NoSuchFileException error when group.isCaughtUp() -> error.getFile();
+            case NoSuchFileException error
+            when group.isCaughtUp() && Objects.equals(restoredName, committed.findCheckpointName()) -> error.getFile();
             case null, default -> null;
         };
         if (key != null) {
