@@ -21,6 +21,8 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes,
 
     /** In a smaller heap, the shares are too small for the write buffers and the log of a few dozen sources. */
     private static final long MIN_HEAP_BYTES = 384L << 20;
+    /** Beyond this much usable memory, the heap gets a quarter instead of a half, because the buffer pool gains more from it. */
+    private static final long LARGE_NODE_BYTES = 12L << 30;
 
     private static final int CONNECTIONS_PER_GIBIBYTE = 700;
 
@@ -32,7 +34,7 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes,
         }
         long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / 20;
         long networkBytes = Math.min(usableBytes / 10, 512L << 20);
-        long heapBytes = Math.max(usableBytes / 2, MIN_HEAP_BYTES);
+        long heapBytes = Math.max(Math.min(usableBytes / 2, (usableBytes + LARGE_NODE_BYTES) / 4), MIN_HEAP_BYTES);
         long nativeBytes = usableBytes - networkBytes - heapBytes;
         long queryBytes = nativeBytes / 5;
         return new MemoryLayout(heapBytes, networkBytes, nativeBytes - queryBytes, queryBytes);
