@@ -4,51 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.TestPostgres;
 import io.livemirror.distribution.fixture.TestTools;
 import io.livemirror.server.local.FreePorts;
 import io.livemirror.server.local.LocalCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the README's walkthrough as written, apart from its ports and directory. */
+/** Runs the README's walkthroughs and the tutorial as written, apart from their ports and directories. */
 class ReadmeTest {
     @TempDir
     Path directory;
 
+    private int basePort;
+
     @Test
     void walkthroughPrintsWhatTheReadmeShows() throws Exception {
-        String section = Files.readString(Commands.HOME.resolve("README.md"))
-                .split("## Mirror a change log", -1)[1]
-                .split("\n## ", -1)[0];
-        int basePort = FreePorts.findBasePort();
-        String script = String.join("\n", findBlocks(section, "sh"))
-                .replace("/tmp/mirror", directory.toString())
-                .replace("cluster start", "cluster start --memory 1g --base-port 5440")
-                .replace("5440", "" + basePort)
-                .replace("5441", "" + (basePort + 1));
-        ProcessBuilder shell = new ProcessBuilder("bash", "-ec", script).directory(Commands.HOME.toFile());
-        shell.environment()
-                .merge(
-                        "PATH",
-                        TestTools.findProgram("postgresql", "psql").getParent().toString(),
-                        (path, tools) -> tools + ":" + path);
+        runWalkthrough(readSection("Mirror a change log"));
         LocalCluster cluster = new LocalCluster(directory);
         try {
-            CommandResult result = Commands.run(shell, "");
-            result.requireSuccess();
-            List<String> expectedLines = findBlocks(section, "text").stream()
-                    .flatMap(String::lines)
-                    .map(String::strip)
-                    .toList();
-            assertThat((result.stdout() + result.stderr())
-                            .lines()
-                            .map(String::strip)
-                            .toList())
-                    .containsAll(expectedLines);
 
             cluster.start(cluster.findOptions());
             Path example = Files.writeString(
@@ -68,6 +49,58 @@ class ReadmeTest {
                     .isEqualTo("1 stuck at 2027-01-06T08:00:01Z\n");
         } finally {
             cluster.kill();
+        }
+    }
+
+    @Test
+    void tutorialAndPostgresWalkthroughRun() throws Exception {
+        try (TestPostgres postgres = new TestPostgres();
+                Connection connection = postgres.connect()) {
+            String address = "@localhost:" + postgres.getPort();
+            runWalkthrough(
+                    Files.readString(Commands.HOME.resolve("docs/tutorial.md")).replace("@localhost", address));
+            Sql.execute(connection, "CREATE TABLE orders (id int PRIMARY KEY)");
+            directory = directory.resolve("shop");
+            runWalkthrough(readSection("Mirror PostgreSQL").replace("@localhost/shop", address + "/postgres"));
+        }
+    }
+
+    private static String readSection(String title) throws IOException {
+        return Files.readString(Commands.HOME.resolve("README.md"))
+                .split("## " + title, -1)[1]
+                .split("\n## ", -1)[0];
+    }
+
+    /** Runs the {@code sh} blocks, and expects each line of the {@code text} blocks in their output. */
+    private void runWalkthrough(String markdown) throws IOException {
+        basePort = FreePorts.findBasePort();
+        String script = String.join("\n", findBlocks(markdown, "sh"))
+                .replaceAll("/tmp/(shop-)?mirror", directory.toString())
+                .replace("livemirror sql", "livemirror sql --port 5440")
+                .replace("cluster start", "cluster start --memory 1g --base-port 5440")
+                .replace("5440", "" + basePort)
+                .replace("5441", "" + (basePort + 1));
+        ProcessBuilder shell = new ProcessBuilder("bash", "-ec", script).directory(Commands.HOME.toFile());
+        shell.environment()
+                .merge(
+                        "PATH",
+                        TestTools.findProgram("postgresql", "psql").getParent().toString(),
+                        (path, tools) -> tools + ":" + path);
+        try {
+            CommandResult result = Commands.run(shell, "");
+            result.requireSuccess();
+            List<String> expectedLines = findBlocks(markdown, "text").stream()
+                    .flatMap(String::lines)
+                    .map(String::strip)
+                    .toList();
+            assertThat((result.stdout() + result.stderr())
+                            .lines()
+                            .map(String::strip)
+                            .toList())
+                    .containsAll(expectedLines);
+
+        } finally {
+            new LocalCluster(directory).kill();
         }
     }
 
