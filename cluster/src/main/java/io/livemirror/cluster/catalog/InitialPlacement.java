@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Chooses the nodes of a new source. Nodes that already share sources are placed together again while that keeps the
- * loads even. A node then exchanges log messages with few peers, so more of them share a packet, and half of the nodes
- * can answer a query over all sources.
+ * Chooses the nodes of a new source. While the loads allow, they are consecutive on the ring of node ids (chained
+ * declustering). A node then exchanges log messages with four peers, so more of them share a packet, and a slow node's reads
+ * can shift along the ring instead of doubling one partner's.
  */
 public final class InitialPlacement {
     private InitialPlacement() {}
@@ -32,13 +32,10 @@ public final class InitialPlacement {
         List<Integer> members = new ArrayList<>();
         for (Role role : Role.values()) {
             while (members.size() < loads.getTargetCount(role) && !candidates.isEmpty()) {
-                Set<Integer> partnerIds =
-                        members.isEmpty() ? Set.of() : findPartners(catalog, loads, role, members.getFirst());
-                Integer member = Collections.min(
-                        candidates,
-                        Comparator.<Integer>comparingLong(nodeId -> loads.countZonePeers(nodeId, members))
-                                .thenComparing(nodeId -> !partnerIds.contains(nodeId))
-                                .thenComparing(loads.compareSuitability(role, members)));
+                Integer member = Collections.min(candidates, loads.compareSuitability(role, members));
+if (!members.isEmpty()) {
+member = findSuccessor(candidates, members, member, role, loads);
+}
                 members.add(member);
                 candidates.remove(/* element */ member);
             }
@@ -47,20 +44,13 @@ public final class InitialPlacement {
         return new Placement(members, members, members.subList(0, servingCount), members.getFirst());
     }
 
-    /** Returns the nodes that follow {@code leaderId} in {@code role}, or that it follows, unless they have more load. */
-    private static Set<Integer> findPartners(Catalog catalog, PlacementLoads loads, Role role, int leaderId) {
-        Set<Integer> partnerIds = new HashSet<>();
-        for (SourceDefinition source : catalog.sources().values()) {
-            List<Integer> holderIds = role.getNodeIds(source.placement());
-            if (source.placement().preferredLeaderId() == leaderId) {
-                partnerIds.addAll(holderIds);
-            } else if (holderIds.contains(leaderId)) {
-                partnerIds.add(source.placement().preferredLeaderId());
-            }
-        }
-        // A log costs little, so one more of them is worth a peer less.
-        double maxLoad = loads.getLoad(leaderId, role) + (role == Role.LOG ? 1 : 0);
-        partnerIds.removeIf(nodeId -> loads.getLoad(nodeId, role) > maxLoad);
-        return partnerIds;
-    }
+    /** Returns the first candidate after the last member that is about as suitable as {@code bestId}. */
+private static int findSuccessor(List<Integer> candidates, List<Integer> members, int bestId, Role role, PlacementLoads loads) {
+// Once every node has led a source, the ring has evened out this difference.
+double maxLoad = loads.getLoad(bestId, role) + members.size();
+return candidates.stream()
+.filter(nodeId -> loads.countZonePeers(nodeId, members) == loads.countZonePeers(bestId, members) && loads.getLoad(nodeId, role) <= maxLoad)
+.min(Comparator.<Integer, Boolean>comparing(nodeId -> nodeId < members.getLast()).thenComparingInt(nodeId -> nodeId))
+.orElseThrow();
+}
 }

@@ -48,12 +48,12 @@ class MovePlannerTest {
     }
 
     @Test
-    void newSourcesAreServedByFixedPairsOfNodes() {
+    void newSourcesAreServedByNeighborsOnARing() {
         addNodes(1, 24, 1);
         addSources(192);
         assertThat(countDistinct(placement -> Set.copyOf(placement.servingNodeIds())))
-                .isEqualTo(12);
-        assertThat(countDistinct(Placement::logNodeIds)).isLessThanOrEqualTo(48);
+                .isEqualTo(24);
+assertThat(countDistinct(Placement::logNodeIds)).isEqualTo(24);
         assertThat(listLoads(Role.LEADER)).containsOnly(8.0);
         assertThat(listLoads(Role.SERVING)).containsOnly(16.0);
         assertThat(converge()).isZero();
