@@ -6,9 +6,7 @@ import io.livemirror.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Chooses the nodes of a new source. While the loads allow, they are consecutive on the ring of node ids (chained
@@ -33,9 +31,9 @@ public final class InitialPlacement {
         for (Role role : Role.values()) {
             while (members.size() < loads.getTargetCount(role) && !candidates.isEmpty()) {
                 Integer member = Collections.min(candidates, loads.compareSuitability(role, members));
-if (!members.isEmpty()) {
-member = findSuccessor(candidates, members, member, role, loads);
-}
+                if (!members.isEmpty()) {
+                    member = findSuccessor(candidates, members, member, role, loads);
+                }
                 members.add(member);
                 candidates.remove(/* element */ member);
             }
@@ -45,12 +43,15 @@ member = findSuccessor(candidates, members, member, role, loads);
     }
 
     /** Returns the first candidate after the last member that is about as suitable as {@code bestId}. */
-private static int findSuccessor(List<Integer> candidates, List<Integer> members, int bestId, Role role, PlacementLoads loads) {
-// Once every node has led a source, the ring has evened out this difference.
-double maxLoad = loads.getLoad(bestId, role) + members.size();
-return candidates.stream()
-.filter(nodeId -> loads.countZonePeers(nodeId, members) == loads.countZonePeers(bestId, members) && loads.getLoad(nodeId, role) <= maxLoad)
-.min(Comparator.<Integer, Boolean>comparing(nodeId -> nodeId < members.getLast()).thenComparingInt(nodeId -> nodeId))
-.orElseThrow();
-}
+    private static int findSuccessor(
+            List<Integer> candidates, List<Integer> members, int bestId, Role role, PlacementLoads loads) {
+        // Once every node has led a source, the ring has evened out this difference.
+        double maxLoad = loads.getLoad(bestId, role) + members.size();
+        return candidates.stream()
+                .filter(nodeId -> loads.countZonePeers(nodeId, members) == loads.countZonePeers(bestId, members)
+                        && loads.getLoad(nodeId, role) <= maxLoad)
+                .min(Comparator.<Integer, Boolean>comparing(nodeId -> nodeId < members.getLast())
+                        .thenComparingInt(nodeId -> nodeId))
+                .orElseThrow();
+    }
 }

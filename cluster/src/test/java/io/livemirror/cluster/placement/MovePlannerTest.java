@@ -53,7 +53,7 @@ class MovePlannerTest {
         addSources(192);
         assertThat(countDistinct(placement -> Set.copyOf(placement.servingNodeIds())))
                 .isEqualTo(24);
-assertThat(countDistinct(Placement::logNodeIds)).isEqualTo(24);
+        assertThat(countDistinct(Placement::logNodeIds)).isEqualTo(24);
         assertThat(listLoads(Role.LEADER)).containsOnly(8.0);
         assertThat(listLoads(Role.SERVING)).containsOnly(16.0);
         assertThat(converge()).isZero();

@@ -135,6 +135,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     }
 
     private void spreadLeases() {
+        pinsByNode.values().forEach(ClusterPins::applyChanges);
         pinsByNode.forEach((senderId, sender) -> pinsByNode.forEach(
                 (receiverId, receiver) -> receiver.mergeLeases(senderId, sender.encodeLeases(receiverId))));
     }

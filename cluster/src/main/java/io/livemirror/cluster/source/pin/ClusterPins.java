@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,7 +27,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +63,9 @@ public final class ClusterPins implements MessageReceiver {
     private List<SnapshotLease> leases = List.of();
     private volatile long @Nullable [] durableTimestamps;
     private long nextProbeMicros;
+    private final Map<Long, SnapshotLease> ownLeases = new LinkedHashMap<>();
+    private boolean hasOwnChanges;
+    private long appliedChangeCount;
 
     public ClusterPins(
             Transport transport,
@@ -84,31 +87,43 @@ public final class ClusterPins implements MessageReceiver {
         transport.register(Channel.PIN, this);
     }
 
-    /** Starts a lease of this gateway. The other nodes learn of it with their next horizon. */
+    /** Starts a lease of this gateway. It takes effect with {@link #applyChanges}, or with its confirmation. */
     public synchronized void addLease(SnapshotLease lease) {
-        table.setOwnLeases(Stream.concat(table.getLeases(nodeId).stream(), Stream.of(lease))
-                .toList());
-        applyLeases();
+        ownLeases.put(lease.id(), lease);
+        hasOwnChanges = true;
     }
 
     public synchronized void removeLease(SnapshotLease lease) {
         confirmations.remove(lease.id());
-        table.setOwnLeases(table.getLeases(nodeId).stream()
-                .filter(other -> other.id() != lease.id())
-                .toList());
-        applyLeases();
+        ownLeases.remove(lease.id());
+        hasOwnChanges = true;
+    }
+
+    /**
+     * Publishes this gateway's leases and pins those of all. It must precede each new horizon. Under overload every query takes a
+     * lease, so doing this for each change would add to the overload.
+     */
+    public synchronized void applyChanges() {
+        if (hasOwnChanges) {
+            hasOwnChanges = false;
+            table.setOwnLeases(List.copyOf(ownLeases.values()));
+        }
+        if (appliedChangeCount != table.getChangeCount()) {
+            applyLeases();
+        }
     }
 
     /** Asks the replicas that have not answered yet to pin an added lease. Repeat it while the result is pending. */
     public synchronized LeaseConfirmation requestConfirmation(SnapshotLease lease, WatermarkView view) {
         boolean isRepeated = confirmations.containsKey(lease.id());
         LeaseConfirmation confirmation = confirmations.computeIfAbsent(lease.id(), _ -> new LeaseConfirmation(lease));
-        ByteBuffer ownLeases = table.encodeOwnLeases();
+        applyChanges();
+        ByteBuffer encodedLeases = table.encodeOwnLeases();
         List<Integer> peerIds = confirmation.listAwaitedNodeIds(view).stream()
                 .filter(id -> id != nodeId)
                 .toList();
         peerIds.forEach(peerId ->
-                transport.send(peerId, Channel.PIN, encodeHeader(CONFIRMATION_REQUEST, lease.id()), ownLeases));
+                transport.send(peerId, Channel.PIN, encodeHeader(CONFIRMATION_REQUEST, lease.id()), encodedLeases));
         // Only a peer can pass the lease on while this process is paused, so one should answer first.
         if (isRepeated || peerIds.isEmpty()) {
             answerRequest(nodeId, lease);
@@ -220,12 +235,12 @@ public final class ClusterPins implements MessageReceiver {
     public synchronized boolean mergeLeases(int peerId, byte[] encoded) {
         ByteBuffer source = ByteBuffer.wrap(encoded);
         boolean peerHasAll = Fields.getBoolean(source);
-        long changeCount = table.getChangeCount();
+
         boolean isComplete = table.mergeChanges(peerId, source);
         boolean hasHeard = isComplete
                 && unheardPeerIds.removeIf(
                         id -> peerHasAll || table.getGatewayIds().contains(id));
-        if (hasHeard || changeCount != table.getChangeCount()) {
+        if (hasHeard) {
             applyLeases();
         }
         return isComplete;
@@ -326,6 +341,7 @@ public final class ClusterPins implements MessageReceiver {
     }
 
     private void applyLeases() {
+        appliedChangeCount = table.getChangeCount();
         List<SnapshotLease> all = listRunningGatewayIds().stream()
                 .flatMap(gatewayId -> table.getLeases(gatewayId).stream())
                 .toList();
@@ -356,6 +372,7 @@ public final class ClusterPins implements MessageReceiver {
     }
 
     private synchronized PinResult pinBelowHorizon(int sourceId, long timestampMicros) {
+        applyChanges();
         ReplicaPins replica = replicas.get(sourceId);
         ReplicaPins.Hold hold = replica == null ? null : replica.holds.get(timestampMicros);
         if (replica == null) {

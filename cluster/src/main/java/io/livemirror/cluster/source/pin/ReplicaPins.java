@@ -13,6 +13,9 @@ final class ReplicaPins {
     final SourceStore store;
     final SortedMap<Long, Hold> holds = new TreeMap<>();
 
+    /** Whether every timestamp is pinned and none limits the horizon, which lasts until they change. */
+    private boolean isSettled;
+
     /** One leased timestamp. */
     static final class Hold {
         final long createdMicros;
@@ -60,6 +63,7 @@ final class ReplicaPins {
                 hold.pin.release();
             }
         });
+        isSettled = false;
         holds.keySet().retainAll(isDurableByTimestamp.keySet());
         isDurableByTimestamp.forEach((timestampMicros, isDurable) ->
                 holds.computeIfAbsent(timestampMicros, _ -> new Hold(nowMicros)).isDurable = isDurable);
@@ -71,6 +75,9 @@ final class ReplicaPins {
      */
     long pinAppliedTimestamps() {
         long limitMicros = Long.MAX_VALUE;
+        if (isSettled) {
+            return limitMicros;
+        }
         for (Map.Entry<Long, Hold> entry : holds.tailMap(store.getHorizon()).entrySet()) {
             long timestampMicros = entry.getKey();
             Hold hold = entry.getValue();
@@ -82,6 +89,7 @@ final class ReplicaPins {
                 limitMicros = Math.min(limitMicros, timestampMicros);
             }
         }
+        isSettled = limitMicros == Long.MAX_VALUE;
         return limitMicros;
     }
 }

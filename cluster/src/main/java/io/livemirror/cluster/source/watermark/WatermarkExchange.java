@@ -56,6 +56,7 @@ public final class WatermarkExchange {
     private ReportTopology topology = new ReportTopology(new TreeMap<>(), Set.of(), 0);
     private long horizonMicros = ControlMessage.NONE;
     private long demandEndMicros = ImmutableView.OLDEST_MICROS;
+    private long peerHorizonMicros = ControlMessage.NONE;
     private long sequence;
     private long stampMicros = ImmutableView.OLDEST_MICROS;
     private long roundCount;
@@ -172,6 +173,8 @@ public final class WatermarkExchange {
         heldReports.values().removeIf(held -> nowMicros - held.receiptMicros > WatermarkTable.SILENCE_MICROS);
         table.expireSilentPeers();
         pins.probeGateways();
+        pins.applyChanges();
+        advanceHorizon(peerHorizonMicros);
         updateNeighbors(nowMicros);
         if (pins.findDurableTimestamps() != null) {
             observations.add(new Observation(nowMicros, table.computeClusterWatermark(catalog)));
@@ -307,7 +310,7 @@ public final class WatermarkExchange {
             CatalogExchange.requestCatalog(transport, peerId, catalog.version());
         }
         if (message.leases().length > 0 && pins.mergeLeases(peerId, message.leases())) {
-            advanceHorizon(message.horizonMicros());
+            peerHorizonMicros = Math.max(peerHorizonMicros, message.horizonMicros());
         }
         // Until the peer has heard from this process, the age of what it sends is unknown.
         if (message.receiverIncarnation() == clock.getOriginMicros()) {
