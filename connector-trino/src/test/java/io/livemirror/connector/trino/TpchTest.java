@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.client.IngestClient;
 import io.livemirror.workload.driver.ResultReader;
+import io.livemirror.workload.suite.SuiteLoader;
 import io.livemirror.workload.tpch.TpchData;
-import io.livemirror.workload.tpch.TpchLoader;
 import io.livemirror.workload.tpch.TpchQueries;
 import io.trino.testing.MaterializedRow;
 import java.math.BigDecimal;
@@ -36,7 +36,7 @@ class TpchTest {
         mirror = new TestMirror("tpch", directory, 3);
         connection = mirror.connect();
         try (IngestClient client = IngestClient.connect(mirror.endpoints.ingestAddresses())) {
-            TpchLoader.loadCluster(new TpchData(SCALE_FACTOR), connection, client, SOURCE_COUNT, System.out);
+            SuiteLoader.loadCluster(new TpchData(SCALE_FACTOR), connection, client, SOURCE_COUNT, System.out);
         }
         // This connection waits for the last row, and later snapshots of its gateway are no older.
         ResultReader.queryRows(connection, "SELECT count(*) FROM lineitem");

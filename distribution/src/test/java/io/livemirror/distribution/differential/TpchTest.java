@@ -4,8 +4,8 @@ import io.livemirror.client.SourceWriter;
 import io.livemirror.distribution.differential.QueryComparer.Verdict;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.workload.suite.SuiteLoader;
 import io.livemirror.workload.tpch.TpchData;
-import io.livemirror.workload.tpch.TpchLoader;
 import io.livemirror.workload.tpch.TpchQueries;
 import java.io.IOException;
 import java.io.StringReader;
@@ -29,12 +29,12 @@ class TpchTest {
     @CsvSource({"1, 1", "3, 4"})
     void matchesPostgresBeforeAndAfterChanges(int nodeCount, int sourceCount) throws Exception {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
-            TpchLoader.loadCluster(DATA, databases.livemirror, databases.client, sourceCount, System.out);
+            SuiteLoader.loadCluster(DATA, databases.livemirror, databases.client, sourceCount, System.out);
             loadPostgres(databases.postgres);
             compareQueries(databases);
             databases.applyChanges(
                     IntStream.range(0, sourceCount)
-                            .mapToObj(TpchLoader::formatSourceName)
+                            .mapToObj(SuiteLoader::formatSourceName)
                             .toList(),
                     sources -> {
                         mirrorStatement(
@@ -79,8 +79,8 @@ class TpchTest {
     }
 
     private static void loadPostgres(Connection postgres) throws IOException, SQLException {
-        for (String tableName : TpchData.TABLE_NAMES) {
-            Sql.execute(postgres, TpchData.formatKeyedDefinition(tableName));
+        for (String tableName : DATA.getTableNames()) {
+            Sql.execute(postgres, DATA.formatKeyedDefinition(tableName));
             for (int index = 0; index < DATA.getChunkCount(tableName); index++) {
                 String text = DATA.generateChunk(tableName, index).stream()
                         .map(row -> row.stream().map(Object::toString).collect(Collectors.joining("\t", "", "\n")))
@@ -103,8 +103,8 @@ class TpchTest {
         databases.forEachRow(
                 tableName,
                 sql + " RETURNING *",
-                (row, result) ->
-                        change.accept(sources.get(TpchLoader.findSourceIndex(result.getLong(1), sources.size())), row));
+                (row, result) -> change.accept(
+                        sources.get(SuiteLoader.findSourceIndex(result.getLong(1), sources.size())), row));
     }
 
     private static void compareQueries(DifferentialDatabases databases) throws IOException, SQLException {

@@ -1,5 +1,6 @@
 package io.livemirror.workload.tpch;
 
+import io.livemirror.workload.suite.SuiteData;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
@@ -8,29 +9,23 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The TPC-H tables at one scale factor. Each table's shard key is the first column of its primary key. */
-public record TpchData(double scaleFactor) {
-    public static final List<String> TABLE_NAMES =
-            TpchTable.getTables().stream().map(TpchTable::getTableName).toList();
+public record TpchData(double scaleFactor) implements SuiteData {
     /** The scale of every numeric column. */
-    public static final int NUMERIC_SCALE = 2;
+    private static final int NUMERIC_SCALE = 2;
 
     /** Makes a chunk of the largest table about 30,000 rows. */
     private static final int CHUNKS_PER_SCALE_FACTOR = 200;
 
-    /** Returns a CREATE TABLE statement for DuckDB, without constraints. */
-    public static String formatDefinition(String tableName) {
-        return "CREATE TABLE %s (%s)".formatted(tableName, formatColumns(tableName));
+    @Override
+    public List<String> getTableNames() {
+        return TpchTable.getTables().stream().map(TpchTable::getTableName).toList();
     }
 
-    /** Returns a CREATE TABLE statement with the primary key. */
-    public static String formatKeyedDefinition(String tableName) {
-        return "CREATE TABLE %s (%s, PRIMARY KEY (%s))"
-                .formatted(tableName, formatColumns(tableName), String.join(", ", getKeyColumnNames(tableName)));
-    }
-
-    public static List<String> getKeyColumnNames(String tableName) {
+    @Override
+    public List<String> getKeyColumnNames(String tableName) {
         return switch (tableName) {
             case "lineitem" -> List.of("l_orderkey", "l_linenumber");
             case "partsupp" -> List.of("ps_partkey", "ps_suppkey");
@@ -39,22 +34,22 @@ public record TpchData(double scaleFactor) {
         };
     }
 
-    /** Returns the number of consecutive key ranges in which a table is generated. */
+    @Override
     public int getChunkCount(String tableName) {
         boolean hasFixedSize = tableName.equals("nation") || tableName.equals("region");
         return hasFixedSize ? 1 : (int) Math.ceil(scaleFactor * CHUNKS_PER_SCALE_FACTOR);
     }
 
-    /** Generates one key range. A value is a String, a Long key, an Integer, a LocalDate or a BigDecimal. */
-    public List<List<Object>> generateChunk(String tableName, int chunkIndex) {
+    @Override
+    public List<List<@Nullable Object>> generateChunk(String tableName, int chunkIndex) {
         return generateChunk(TpchTable.getTable(tableName), chunkIndex + 1, getChunkCount(tableName));
     }
 
-    private <E extends TpchEntity> List<List<Object>> generateChunk(
+    private <E extends TpchEntity> List<List<@Nullable Object>> generateChunk(
             TpchTable<E> table, int chunkNumber, int chunkCount) {
-        List<List<Object>> rows = new ArrayList<>();
+        List<List<@Nullable Object>> rows = new ArrayList<>();
         for (E entity : table.createGenerator(scaleFactor, chunkNumber, chunkCount)) {
-            List<Object> row = new ArrayList<>(table.getColumns().size());
+            List<@Nullable Object> row = new ArrayList<>(table.getColumns().size());
             for (TpchColumn<E> column : table.getColumns()) {
                 row.add(
                         switch (column.getType().getBase()) {
@@ -71,7 +66,8 @@ public record TpchData(double scaleFactor) {
         return rows;
     }
 
-    private static String formatColumns(String tableName) {
+    @Override
+    public String formatColumns(String tableName) {
         return TpchTable.getTable(tableName).getColumns().stream()
                 .map(column -> column.getColumnName() + " " + formatType(column) + " NOT NULL")
                 .collect(Collectors.joining(", "));

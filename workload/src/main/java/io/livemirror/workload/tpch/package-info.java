@@ -1,4 +1,4 @@
-/** The TPC-H tables and queries, and a benchmark that runs them on a cluster and on DuckDB. */
+/** The TPC-H tables and queries. */
 @NullMarked
 package io.livemirror.workload.tpch;
 

@@ -1,10 +1,12 @@
-package io.livemirror.workload.tpch;
+package io.livemirror.workload.suite;
 
 import io.livemirror.client.IngestClient;
 import io.livemirror.client.SourceWriter;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.model.Hashing;
@@ -12,7 +14,6 @@ import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.peer.DuckDbPeer;
 import java.io.PrintStream;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,21 +23,23 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 
-/** Creates the TPC-H tables and loads their rows. */
-public final class TpchLoader {
+/** Creates a suite's tables and loads their rows. */
+public final class SuiteLoader {
     private static final Duration SAVE_TIMEOUT = Duration.ofMinutes(10);
     private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
-    private TpchLoader() {}
+    private SuiteLoader() {}
 
     public static String formatSourceName(int sourceIndex) {
-        return "tpch_" + (sourceIndex + 1);
+        return "shard_" + (sourceIndex + 1);
     }
 
     /** Returns the index of the source that holds the rows with {@code shardKey}. */
@@ -46,13 +49,13 @@ public final class TpchLoader {
 
     /** Loads an empty cluster through the change log, and makes {@code connection} wait for a snapshot with all rows. */
     public static void loadCluster(
-            TpchData data, Connection connection, IngestClient client, int sourceCount, PrintStream progress)
+            SuiteData data, Connection connection, IngestClient client, int sourceCount, PrintStream progress)
             throws SQLException {
         ResultReader.executeStatements(
                 connection,
-                TpchData.TABLE_NAMES.stream()
-                        .map(name -> TpchData.formatKeyedDefinition(name) + " SHARD KEY ("
-                                + TpchData.getKeyColumnNames(name).getFirst() + ")")
+                data.getTableNames().stream()
+                        .map(name -> data.formatKeyedDefinition(name) + " SHARD KEY ("
+                                + data.getKeyColumnNames(name).getFirst() + ")")
                         .toList());
         ResultReader.executeStatements(
                 connection,
@@ -63,7 +66,7 @@ public final class TpchLoader {
                 .mapToObj(index -> client.openSource(formatSourceName(index)))
                 .toList();
         long sequence = 0;
-        for (String tableName : TpchData.TABLE_NAMES) {
+        for (String tableName : data.getTableNames()) {
             long startNanos = System.nanoTime();
             TableSchema table = client.getTable(tableName);
             // Chunks are generated on all cores and arrive in key order.
@@ -83,33 +86,36 @@ public final class TpchLoader {
         for (SourceWriter writer : writers) {
             if (!writer.awaitSaved(SAVE_TIMEOUT)) {
                 throw new LivemirrorException(
-                        SqlState.CONNECTION_FAILURE, "the TPC-H rows were not saved within " + SAVE_TIMEOUT);
+                        SqlState.CONNECTION_FAILURE, "the rows were not saved within " + SAVE_TIMEOUT);
             }
             writer.close();
         }
         ResultReader.executeStatements(connection, List.of("SET min_snapshot_timestamp = '" + end + "'"));
     }
 
-    private static List<List<ChangeRow>> partitionRows(TableSchema table, List<List<Object>> chunk, int sourceCount) {
+    private static List<List<ChangeRow>> partitionRows(
+            TableSchema table, List<List<@Nullable Object>> chunk, int sourceCount) {
         List<List<ChangeRow>> rowsBySource = Stream.<List<ChangeRow>>generate(ArrayList::new)
                 .limit(sourceCount)
                 .toList();
-        for (List<Object> values : chunk) {
+        for (List<@Nullable Object> values : chunk) {
             ChangeRow row = new ChangeRow(table);
             for (int index = 0; index < values.size(); index++) {
+                PhysicalType physicalType = table.columns().get(index).type().getPhysicalType();
                 switch (values.get(index)) {
+                    case null -> row.setNull(index);
+                    case BigDecimal number
+                    when physicalType == PhysicalType.LONG ->
+                        row.setLong(index, number.unscaledValue().longValue());
                     case BigDecimal number ->
-                        row.setLong(
-                                index,
-                                number.movePointRight(TpchData.NUMERIC_SCALE).longValue());
+                        row.setBytes(index, Numeric.of(number).toBytes());
                     case Number number -> row.setLong(index, number.longValue());
                     case LocalDate date -> row.setLong(index, date.toEpochDay());
-                    case Object text -> row.setBytes(index, text.toString().getBytes(StandardCharsets.UTF_8));
+                    case Instant time -> row.setLong(index, Timestamps.toMicros(time));
+                    case Object value -> row.setText(index, value.toString());
                 }
             }
-            rowsBySource
-                    .get(findSourceIndex((Long) values.getFirst(), sourceCount))
-                    .add(row);
+            rowsBySource.get(findSourceIndex(row.getLong(0), sourceCount)).add(row);
         }
         return rowsBySource;
     }
@@ -127,11 +133,11 @@ public final class TpchLoader {
     }
 
     /** Each thread appends one contiguous key range, so that DuckDB's row groups are ordered as a serial load's are. */
-    static void loadDuckDb(TpchData data, DuckDbPeer database, PrintStream progress) throws SQLException {
+    static void loadDuckDb(SuiteData data, DuckDbPeer database, PrintStream progress) throws SQLException {
         try (Connection connection = database.openConnection()) {
-            for (String tableName : TpchData.TABLE_NAMES) {
+            for (String tableName : data.getTableNames()) {
                 long startNanos = System.nanoTime();
-                ResultReader.executeStatements(connection, List.of(TpchData.formatDefinition(tableName)));
+                ResultReader.executeStatements(connection, List.of(formatDuckDbDefinition(data, tableName)));
                 int chunkCount = data.getChunkCount(tableName);
                 IntStream.range(0, THREAD_COUNT)
                         .parallel()
@@ -147,13 +153,21 @@ public final class TpchLoader {
         }
     }
 
+    /** Times are in UTC without a zone, because DuckDB's functions of timestamptz are several times slower. */
+    private static String formatDuckDbDefinition(SuiteData data, String tableName) {
+        return "CREATE TABLE %s (%s)"
+                .formatted(
+                        tableName,
+                        data.formatColumns(tableName).replace(" jsonb", " json").replace(" timestamptz", " timestamp"));
+    }
+
     private static void appendChunks(
-            TpchData data, DuckDbPeer database, String tableName, int startIndex, int endIndex) {
+            SuiteData data, DuckDbPeer database, String tableName, int startIndex, int endIndex) {
         try (Connection connection = database.openConnection();
                 DuckDBAppender appender =
                         connection.unwrap(DuckDBConnection.class).createAppender(tableName)) {
             for (int index = startIndex; index < endIndex; index++) {
-                for (List<Object> values : data.generateChunk(tableName, index)) {
+                for (List<@Nullable Object> values : data.generateChunk(tableName, index)) {
                     appendRow(appender, values);
                 }
             }
@@ -165,13 +179,14 @@ public final class TpchLoader {
         }
     }
 
-    private static void appendRow(DuckDBAppender appender, List<Object> values) throws SQLException {
+    private static void appendRow(DuckDBAppender appender, List<@Nullable Object> values) throws SQLException {
         appender.beginRow();
         for (Object value : values) {
             switch (value) {
-                case BigDecimal number ->
-                    appender.appendDecimal(
-                            number.movePointRight(TpchData.NUMERIC_SCALE).longValue());
+                case null -> appender.appendNull();
+                case BigDecimal number -> appender.append(number);
+                case Instant time -> appender.appendEpochMicros(Timestamps.toMicros(time));
+                case UUID uuid -> appender.append(uuid);
                 case Long number -> appender.append(number.longValue());
                 case Integer number -> appender.append(number.intValue());
                 case LocalDate date -> appender.appendEpochDays((int) date.toEpochDay());

@@ -1,4 +1,4 @@
-package io.livemirror.workload.tpch;
+package io.livemirror.workload.suite;
 
 import io.livemirror.client.IngestClient;
 import io.livemirror.server.cli.TextTable;
@@ -15,14 +15,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Times the TPC-H queries on a cluster and on DuckDB, one query at a time through JDBC, and compares their answers.
+ * Times queries on a cluster and on DuckDB, one query at a time through JDBC, and compares their answers.
  *
  * @param runCount the timed runs of each query, of which the median counts
  */
-public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
+public record SuiteBenchmark(SuiteData data, List<SuiteQuery> queries, int runCount, PrintStream progress) {
     /** One query's median time and its rows. */
     public record Measurement(double milliseconds, List<List<String>> rows) {}
 
@@ -33,13 +34,15 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
 
     private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(30);
 
-    public List<Measurement> measureCluster(ClusterEndpoints endpoints, int sourceCount)
+    public List<Measurement> measureCluster(ClusterEndpoints endpoints, int sourceCount, boolean isLoaded)
             throws IOException, SQLException {
         try (Connection connection = endpoints.openConnection(0, QUERY_TIMEOUT);
                 IngestClient client = new IngestClient(endpoints.createClientOptions())) {
-            TpchLoader.loadCluster(data, connection, client, sourceCount, progress);
-            ResultReader.executeStatements(connection, List.of("SET aggregate_cache = off"));
-            return measureQueries(connection);
+            if (!isLoaded) {
+                SuiteLoader.loadCluster(data, connection, client, sourceCount, progress);
+            }
+            ResultReader.executeStatements(connection, List.of("SET aggregate_cache = off", "SET TimeZone = 'UTC'"));
+            return measureQueries(connection, SuiteQuery::sql);
         }
     }
 
@@ -47,8 +50,8 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
         try (DuckDbPeer peer = new DuckDbPeer();
                 Connection connection = peer.openConnection()) {
 
-            TpchLoader.loadDuckDb(data, peer, progress);
-            return measureQueries(connection);
+            SuiteLoader.loadDuckDb(data, peer, progress);
+            return measureQueries(connection, SuiteQuery::duckDbSql);
         }
     }
 
@@ -60,14 +63,14 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
         for (int index = 0; index < ratios.length; index++) {
             ratios[index] = cluster.get(index).milliseconds / duckDb.get(index).milliseconds;
             table.addRow(List.of(
-                    index + 1,
+                    queries.get(index).name(),
                     formatFigure(cluster.get(index).milliseconds),
                     formatFigure(duckDb.get(index).milliseconds),
                     formatFigure(ratios[index])));
             report.requireCondition(
                     areEqual(cluster.get(index).rows, duckDb.get(index).rows),
-                    "the answer to query %d differs from DuckDB's",
-                    index + 1);
+                    "the answer to query %s differs from DuckDB's",
+                    queries.get(index).name());
         }
         progress.println(table.format());
         report.putFigure("scale_factor", data.scaleFactor());
@@ -80,13 +83,14 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
         return report;
     }
 
-    private List<Measurement> measureQueries(Connection connection) throws IOException, SQLException {
-        double[][] milliseconds = new double[TpchQueries.QUERY_COUNT][runCount];
+    private List<Measurement> measureQueries(Connection connection, Function<SuiteQuery, String> dialect)
+            throws SQLException {
+        double[][] milliseconds = new double[queries.size()][runCount];
         List<List<List<String>>> answers = new ArrayList<>();
         for (int pass = -WARM_UP_PASS_COUNT; pass < runCount; pass++) {
             answers.clear();
-            for (int index = 0; index < TpchQueries.QUERY_COUNT; index++) {
-                String sql = TpchQueries.readQuery(index + 1, data.scaleFactor());
+            for (int index = 0; index < queries.size(); index++) {
+                String sql = dialect.apply(queries.get(index));
                 long startNanos = System.nanoTime();
                 answers.add(ResultReader.queryRows(connection, sql));
                 milliseconds[index][Math.max(pass, 0)] = (System.nanoTime() - startNanos) / 1e6;
@@ -97,7 +101,7 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
             }
             progress.println();
         }
-        return IntStream.range(0, TpchQueries.QUERY_COUNT)
+        return IntStream.range(0, queries.size())
                 .mapToObj(index -> new Measurement(
                         Arrays.stream(milliseconds[index]).sorted().toArray()[runCount / 2], answers.get(index)))
                 .toList();
@@ -118,7 +122,8 @@ public record TpchBenchmark(TpchData data, int runCount, PrintStream progress) {
     private static boolean areEqual(String first, String second) {
         try {
             return first.equals(second)
-                    || Math.abs(Double.parseDouble(first) / Double.parseDouble(second) - 1) <= RELATIVE_TOLERANCE;
+                    || Math.abs(Double.parseDouble(first) - Double.parseDouble(second))
+                            <= RELATIVE_TOLERANCE * Math.abs(Double.parseDouble(second));
         } catch (NumberFormatException exception) {
             return false;
         }

@@ -1,0 +1,25 @@
+package io.livemirror.workload.cli;
+
+import io.livemirror.workload.suite.SuiteData;
+import io.livemirror.workload.suite.SuiteQuery;
+import io.livemirror.workload.suite.WebData;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code livemirror queries}. */
+@Command(
+        name = "queries",
+        description =
+                "Times analytic queries over skewed, text-heavy tables on Livemirror and then on DuckDB, with the same rows and cores, and compares their answers. Scale factor 1 is 1.7 million rows.")
+public final class QueriesCommand extends SuiteCommand {
+    @Override
+    SuiteData createData() {
+        return new WebData(scaleFactor);
+    }
+
+    @Override
+    List<SuiteQuery> readQueries() throws IOException {
+        return SuiteQuery.readQueries("main.sql");
+    }
+}
