@@ -143,7 +143,8 @@ final class QueryRunner {
                 text,
                 select,
                 declaredTypes,
-                state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources());
+                state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources(),
+                state.settings.getValue(Settings.EXCHANGE_MIN_ROWS));
         Privileges.requireSelect(state.getCurrentRole(), catalog, query.reads());
         return new Plan(query, catalog);
     }

@@ -74,6 +74,8 @@ final class FragmentCodec {
             PlanNode plan,
             List<BroadcastHeader> broadcasts,
             List<Integer> filterColumns,
+            long maxGroupCount,
+            Fragment.@Nullable Stage stage,
             String timeZone,
             long memoryLimitBytes,
             boolean isAggregateCacheEnabled,
@@ -110,6 +112,8 @@ final class FragmentCodec {
                         fragment.plan(),
                         broadcasts,
                         fragment.filters().stream().map(ColumnFilter::column).toList(),
+                        fragment.maxGroupCount(),
+                        fragment.stage(),
                         runtime.evaluationContext().getTimeZone().getId(),
                         runtime.memory().getLimitBytes(),
                         runtime.isAggregateCacheEnabled(),
@@ -208,7 +212,7 @@ final class FragmentCodec {
         for (int column : header.filterColumns()) {
             filters.add(new ColumnFilter(column, KeySet.fromBatch(BatchCodec.decodeBatch(readPart(request)))));
         }
-        return new Fragment(header.plan(), broadcasts, filters);
+        return new Fragment(header.plan(), broadcasts, filters, header.maxGroupCount(), header.stage());
     }
 
     /** Returns the length-prefixed part at the position of {@code buffer}, and moves past it. */

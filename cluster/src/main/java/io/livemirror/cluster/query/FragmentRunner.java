@@ -5,6 +5,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.exchange.ExchangePeers;
 import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.OrderedOutput;
 import io.livemirror.execution.executor.PlanCounters;
@@ -17,6 +18,7 @@ import io.livemirror.execution.scan.PinnedSource;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a fragment over this node's pinned sources, for a remote gateway or for the local one. */
 record FragmentRunner(
@@ -27,12 +29,12 @@ record FragmentRunner(
         void acceptBatch(int sourceId, Batch batch);
     }
 
-    void runUnordered(Supplier<BatchSink> sinkFactory) {
+    void runUnordered(@Nullable ExchangePeers peers, Supplier<BatchSink> sinkFactory) {
         if (fragment.isResumable()) {
             runtime.task().markStreaming();
         }
         checkTablesReady();
-        PlanExecutor.executeFragment(fragment, sources, runtime, sinkFactory);
+        PlanExecutor.executeFragment(fragment, sources, peers, runtime, sinkFactory);
     }
 
     /** Runs a resumable fragment source by source, and omits the rows that were already delivered. */
@@ -47,7 +49,7 @@ record FragmentRunner(
                     assignment.sources().get(index).deliveredRowCount(),
                     runtime.task(),
                     batch -> consumer.acceptBatch(source.id(), batch));
-            PlanExecutor.executeFragment(fragment, List.of(source), runtime, output::createSink);
+            PlanExecutor.executeFragment(fragment, List.of(source), null, runtime, output::createSink);
         }
     }
 

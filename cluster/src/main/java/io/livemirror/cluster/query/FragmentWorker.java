@@ -7,6 +7,7 @@ import io.livemirror.execution.executor.NodeContext;
 import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.ByteBuffer;
@@ -28,6 +29,8 @@ final class FragmentWorker {
     private final QueryNode node;
 
     private final Map<FragmentKey, WorkerFragment> fragments = new ConcurrentHashMap<>();
+
+    private final Map<Long, ExchangeSession> sessionsByStageId = new ConcurrentHashMap<>();
 
     private record FragmentKey(int gatewayNodeId, long fragmentId) {}
 
@@ -83,7 +86,15 @@ final class FragmentWorker {
         }
     }
 
+    void onExchangeMessage(MessageType type, int senderNodeId, long stageId, ByteBuffer message) {
+        ExchangeSession session = sessionsByStageId.get(stageId);
+        if (session != null) {
+            session.onMessage(type, senderNodeId, message);
+        }
+    }
+
     void onTick() {
+        sessionsByStageId.values().forEach(ExchangeSession::onTick);
         node.watermarks().getLocalScanCount().set((int) fragments.values().stream()
                 .filter(WorkerFragment::sampleIsScanning)
                 .count());
@@ -201,10 +212,12 @@ final class FragmentWorker {
                 try (NodeContext context = new NodeContext(runtime, header.plan())) {
                     Fragment fragment = FragmentCodec.decodeFragment(header, request, context);
                     FragmentRunner runner = new FragmentRunner(fragment, assignment, pins.sources(), runtime);
-                    if (fragment.isResumable()) {
+                    if (fragment.stage() != null) {
+                        runStage(fragment.stage(), runner, context);
+                    } else if (fragment.isResumable()) {
                         runner.runOrdered(sender::sendBatch);
                     } else {
-                        runner.runUnordered(() -> batch -> sender.sendBatch(MessageType.UNORDERED_BATCH_TAG, batch));
+                        runner.runUnordered(null, this::createResultSink);
                     }
                     sender.sendLastMessage(runner.exportCounters());
                 }
@@ -212,6 +225,20 @@ final class FragmentWorker {
             } catch (RuntimeException | Error e) {
                 reportFailure(FragmentFailure.fromThrowable(e));
             }
+        }
+
+        private void runStage(Fragment.Stage stage, FragmentRunner runner, NodeContext context) {
+            try (ExchangeSession session = new ExchangeSession(node.transport(), stage, task, context)) {
+                sessionsByStageId.put(stage.id(), session);
+                session.announceStart();
+                runner.runUnordered(session, this::createResultSink);
+            } finally {
+                sessionsByStageId.remove(stage.id());
+            }
+        }
+
+        private BatchSink createResultSink() {
+            return batch -> sender.sendBatch(MessageType.UNORDERED_BATCH_TAG, batch);
         }
 
         private void reportFailure(FragmentFailure failure) {

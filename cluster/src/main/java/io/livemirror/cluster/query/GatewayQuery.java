@@ -157,7 +157,7 @@ final class GatewayQuery {
     /** Any other query starts again at a new snapshot if it loses its own. */
     private static boolean readsAfterFirstRow(PlanNode plan) {
         return switch (plan) {
-            case Gather _ -> true;
+            case Gather gather -> !PlanNodes.hasExchange(gather.input());
             case PlanNode.Aggregate _, PlanNode.Sort _, PlanNode.TopN _ -> false;
             case PlanNode.Project _, PlanNode.Filter _, PlanNode.Limit _ ->
                 readsAfterFirstRow(PlanNodes.getInputs(plan).getFirst());

@@ -27,6 +27,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
@@ -41,12 +42,18 @@ import org.jspecify.annotations.Nullable;
  * discarded if it fails. The local fragment pushes straight into the consumer, since it rarely fails without the gateway.
  *
  * <p>A short fragment that is late is <em>hedged</em>: other replicas run it too, and the first complete result is used.
+ *
+ * <p>Fragments with an exchange form a <em>stage</em>. Their rows are held until all complete, and any failure restarts all.
  */
 final class GatherExecution {
     /** The first timeout for a silent node. It doubles with each failure, in case the node is only overloaded. */
     private static final int TIMEOUT_TICKS = 6;
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+    /** Restarting a stage repeats the work of all its nodes, so it tolerates a longer silence. */
+    private static final int MIN_STAGE_TIMEOUT_TICKS = 20;
+
     /** Beyond this, the rows of a fragment that cannot resume are passed on, and its failure fails the query. */
     private static final long MAX_HELD_BYTES = 1L << 30;
 
@@ -61,7 +68,9 @@ final class GatherExecution {
     private final ReplicaChooser replicas;
     private final QueryRuntime runtime;
     private final Gather gather;
-    private final Fragment fragment;
+    private Fragment fragment;
+    private final boolean isStage;
+    private final List<Attempt> stageAttempts = new ArrayList<>();
     private final OperatorContext context;
     private final SinkPool sinks;
     private final Map<Integer, Long> deliveredRowCounts = new HashMap<>();
@@ -125,7 +134,8 @@ final class GatherExecution {
         this.context = context;
         sinks = new SinkPool(sinkFactory);
         requestMemory = node.memory().createReservation();
-        isSmall = fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
+        isStage = PlanNodes.hasExchange(fragment.plan());
+        isSmall = !isStage && fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
 
         group = remoteFragments.createGroup(runtime.task(), isSmall);
     }
@@ -206,6 +216,10 @@ final class GatherExecution {
         Map<Integer, List<SourceDefinition>> sourcesByNode = isSmall
                 ? replicas.assignSmallFragment(sources, node.nodeCover().findNodeIds(sources))
                 : replicas.assignScan(sources, isCached());
+        if (isStage) {
+            startStage(sourcesByNode);
+            return;
+        }
         Map<Integer, List<SourceDefinition>> warmingSources = replicas.findWarmingSources(sourcesByNode);
         List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
         List<SourceDefinition> refusedSources = List.of();
@@ -222,8 +236,32 @@ final class GatherExecution {
         }
     }
 
+    private void startStage(Map<Integer, List<SourceDefinition>> sourcesByNode) {
+        List<Integer> nodeIds = List.copyOf(sourcesByNode.keySet());
+        fragment = fragment.withStage(
+                nodeIds.size() > 1
+                        ? new Fragment.Stage(ThreadLocalRandom.current().nextLong(), nodeIds)
+                        : null);
+        encodedRequest = null;
+        sourcesByNode.forEach((nodeId, sources) -> stageAttempts.add(startRemotePart(nodeId, sources)));
+    }
+
+    private void advanceStage(Attempt attempt, boolean isComplete) {
+        if (!attempt.canRestart) {
+            return;
+        }
+        if (isComplete && attempt.heldRows.getRowCount() >= fragment.findRowLimit()) {
+            // This node has left its exchanges, so the others cannot complete.
+            stageAttempts.forEach(this::endAttempt);
+            deliverHeldRows(attempt);
+        } else if (attempts.isEmpty() || attempt.heldRows.getByteCount() > MAX_HELD_BYTES) {
+            stageAttempts.forEach(this::deliverHeldRows);
+        }
+    }
+
     private boolean isHedgeable() {
-        return runtime.counters() == null
+        return !isStage
+                && runtime.counters() == null
                 && (isSmall
                         || runtime.task().hasFreshnessLimit()
                         || (isCached() && attempts.size() + localParts.size() > 1));
@@ -250,7 +288,11 @@ final class GatherExecution {
 
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
         RemoteFragment remote = remoteFragments.startFragment(
-                nodeId, createAssignment(nodeId, sources), getRequest(), group, timeoutTicks);
+                nodeId,
+                createAssignment(nodeId, sources),
+                getRequest(),
+                group,
+                isStage ? Math.max(timeoutTicks, MIN_STAGE_TIMEOUT_TICKS) : timeoutTicks);
 
         Attempt attempt = new Attempt(
                 remote,
@@ -370,7 +412,7 @@ final class GatherExecution {
             runner.runOrdered((_, batch) -> sink.accept(batch));
             sink.finish();
         } else {
-            runner.runUnordered(sinkFactory);
+            runner.runUnordered(null, sinkFactory);
         }
         importCounters(runner.exportCounters());
     }
@@ -413,6 +455,8 @@ final class GatherExecution {
         } else if (failure != null) {
             cancelHedges(attempt);
             restartAttempt(attempt, failure);
+        } else if (isStage) {
+            advanceStage(attempt, progress.isComplete());
         } else if (attempt.canRestart && (progress.isComplete() || attempt.heldRows.getByteCount() > MAX_HELD_BYTES)) {
             deliverHeldRows(attempt);
         }
@@ -467,19 +511,21 @@ final class GatherExecution {
     }
 
     private void restartSources(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
+        stageAttempts.forEach(this::discardAttempt);
+        stageAttempts.clear();
         runtime.task().throwIfCancelled();
         replicas.recordFailure(failedNodeId, sources, failure);
         if (failure.getKind() == FragmentFailure.Kind.UNAVAILABLE) {
             remoteFragments.recordSilence(failedNodeId);
         }
         context.addCounter("Fragments restarted", 1);
-        startSources(sources);
+        startSources(isStage ? listSources() : sources);
     }
 
     private void importCounters(List<Map<String, Long>> fragmentCounters) {
         PlanCounters counters = runtime.counters();
         if (counters != null) {
-            counters.importFragment(gather, fragmentCounters);
+            counters.importFragment(gather, fragment, fragmentCounters);
         }
     }
 }

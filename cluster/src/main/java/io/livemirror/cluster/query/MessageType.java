@@ -34,7 +34,13 @@ enum MessageType implements WireConstant {
      * Like {@link #START}, with the request's {@linkplain FragmentRequest#cacheKey key} in place of its first chunk. A
      * worker that no longer has the request asks for that chunk.
      */
-    START_CACHED(9);
+    START_CACHED(9),
+    /** Between the nodes of the stage with this id: only the fields of an {@link ExchangeLink}. */
+    EXCHANGE_STATUS(20),
+    /** Those fields, the index of a stream, the number and the length of a batch, and its next bytes. */
+    EXCHANGE_DATA(21),
+    /** Those fields, and the index of a stream to which the sender adds no more batches. */
+    EXCHANGE_END(22);
 
     private static final List<MessageType> CONSTANTS = List.of(values());
 

@@ -175,6 +175,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             switch (type) {
                 case START, START_CACHED -> worker.onStart(type, senderNodeId, id, message);
                 case CHUNK, CREDIT, POLL, CANCEL -> worker.onMessage(type, senderNodeId, id, message);
+                case EXCHANGE_STATUS, EXCHANGE_DATA, EXCHANGE_END ->
+                    worker.onExchangeMessage(type, senderNodeId, id, message);
                 case RESULT, FAILURE, CHUNK_REQUEST ->
                     services.remoteFragments().onMessage(type, senderNodeId, id, message);
             }

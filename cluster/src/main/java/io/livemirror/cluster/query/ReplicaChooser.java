@@ -201,6 +201,9 @@ final class ReplicaChooser {
 
     /** Records that {@code nodeId} did not finish {@code sources}, or throws if trying again is pointless. */
     void recordFailure(int nodeId, List<SourceDefinition> sources, FragmentFailure failure) {
+        if (failure.getKind() == FragmentFailure.Kind.QUERY_ERROR) {
+            throw failure.getError();
+        }
         if (failure.getKind() == FragmentFailure.Kind.REPLICA_ERROR) {
             sources.stream()
                     .filter(source -> failure.concernsSource(source.id()))
@@ -209,7 +212,7 @@ final class ReplicaChooser {
         }
         int maximumCount = failure.getKind() == FragmentFailure.Kind.RESTORING ? 2 : Integer.MAX_VALUE;
         int failureCount = failureCounts.merge(nodeId, 1, (count, _) -> Math.min(count + 1, maximumCount));
-        if (failure.getKind() == FragmentFailure.Kind.QUERY_ERROR || failureCount > MAX_CONSECUTIVE_FAILURES) {
+        if (failureCount > MAX_CONSECUTIVE_FAILURES) {
             throw failure.getError();
         }
         // A repeated failure means that there was no alternative, so give the node or the watermarks time to change.

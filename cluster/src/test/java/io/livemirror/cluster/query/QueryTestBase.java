@@ -32,6 +32,7 @@ abstract class QueryTestBase {
 
     TestQueryCluster cluster;
     long estimatedRowCount;
+    long memoryLimitBytes;
     boolean isAggregateCacheEnabled;
     boolean isAnalyzed = true;
 
@@ -75,7 +76,7 @@ abstract class QueryTestBase {
                         _ -> estimatedRowCount,
                         transaction,
                         isAggregateCacheEnabled,
-                        0,
+                        memoryLimitBytes,
                         0,
                         isAnalyzed));
     }

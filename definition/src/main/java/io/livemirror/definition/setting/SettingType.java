@@ -25,6 +25,8 @@ record SettingType<T>(String name, BiFunction<String, ZoneId, T> parser, Functio
             new SettingType<>("bool", (text, _) -> parseBoolean(text), value -> value ? "on" : "off");
     static final SettingType<Long> DURATION =
             new SettingType<>("string", (text, _) -> Units.DURATION.parseValue(text), Units.DURATION::formatValue);
+    static final SettingType<Long> ROW_COUNT =
+            new SettingType<>("integer", (text, _) -> parseRowCount(text), String::valueOf);
     static final SettingType<Long> BYTE_COUNT =
             new SettingType<>("string", (text, _) -> Units.MEMORY.parseValue(text), Units.MEMORY::formatValue);
     static final SettingType<Long> OPTIONAL_DURATION = new SettingType<>(
@@ -80,6 +82,13 @@ record SettingType<T>(String name, BiFunction<String, ZoneId, T> parser, Functio
             case "off", "false", "f", "no", "n", "0" -> false;
             default -> throw new IllegalArgumentException("expected on or off");
         };
+    }
+
+    private static long parseRowCount(String text) {
+        if (!text.strip().matches("[0-9]{1,18}")) {
+            throw new IllegalArgumentException("expected a non-negative integer");
+        }
+        return Long.parseLong(text.strip());
     }
 
     private static boolean isOff(String text) {

@@ -5,6 +5,7 @@ import static io.livemirror.definition.setting.Setting.Flag.REPORTED;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.sql.distribution.Distributor;
 import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.Collections;
@@ -46,6 +47,11 @@ public final class Settings {
             "reference_sources", SettingType.BOOLEAN, "on", "Reads a reference table from its reference source only.");
     public static final Setting<Boolean> AGGREGATE_CACHE =
             define("aggregate_cache", SettingType.BOOLEAN, "on", "Reuses the partial aggregates of row groups.");
+    public static final Setting<Long> EXCHANGE_MIN_ROWS = define(
+            "exchange_min_rows",
+            SettingType.ROW_COUNT,
+            String.valueOf(Distributor.DEFAULT_MIN_EXCHANGE_ROW_COUNT),
+            "The estimated rows from which a join, grouping or window finishes on all nodes.");
     public static final Setting<Long> QUERY_MEMORY_LIMIT = define(
             "query_memory_limit",
             SettingType.BYTE_COUNT,

@@ -31,18 +31,14 @@ class QueryStructureTest {
     void matchesPostgres(int nodeCount, int sourceCount) throws Exception {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
             loadTables(databases, sourceCount);
-            for (String sql : readQueries()) {
-                databases.compareQuery(
-                        sql,
-                        sql.endsWith("-- ordered"),
-                        sql.endsWith("-- unsupported")
-                                ? Set.of(Verdict.UNSUPPORTED)
-                                : Set.of(Verdict.SAME_ROWS, Verdict.SAME_ERROR));
-            }
-            QueryStructureGenerator generator = new QueryStructureGenerator(SEED * 31 + sourceCount);
-            for (int index = 0; index < QUERY_COUNT; index++) {
-                databases.compareQuery(
-                        generator.generateQuery(), false, Set.of(Verdict.SAME_ROWS, Verdict.NO_REFERENCE));
+            compareQueries(databases, SEED * 31 + sourceCount);
+            if (nodeCount > 1) {
+                // At 0 every exchange runs. At 4 a grouping starts without its exchange, and most then exceed the
+                // limit.
+                for (int rowCount : List.of(0, 4)) {
+                    Sql.execute(databases.livemirror, "SET exchange_min_rows = " + rowCount);
+                    compareQueries(databases, SEED * 37 + rowCount);
+                }
             }
             Map<Verdict, Long> counts = databases.checkComparisons();
             System.out.printf("sourceCount=%d: %s%n", sourceCount, counts);
@@ -50,6 +46,22 @@ class QueryStructureTest {
         }
     }
 
+    private static void compareQueries(DifferentialDatabases databases, long seed) throws IOException, SQLException {
+        for (String sql : readQueries()) {
+            databases.compareQuery(
+                    sql,
+                    sql.endsWith("-- ordered"),
+                    sql.endsWith("-- unsupported")
+                            ? Set.of(Verdict.UNSUPPORTED)
+                            : Set.of(Verdict.SAME_ROWS, Verdict.SAME_ERROR));
+        }
+        QueryStructureGenerator generator = new QueryStructureGenerator(seed);
+        for (int index = 0; index < QUERY_COUNT; index++) {
+            databases.compareQuery(generator.generateQuery(), false, Set.of(Verdict.SAME_ROWS, Verdict.NO_REFERENCE));
+        }
+    }
+
+    /** One row in 12 is in another source than the others of its shard key. */
     private static void loadTables(DifferentialDatabases databases, int sourceCount) throws SQLException {
         List<String> sourceNames =
                 IntStream.range(0, sourceCount).mapToObj(index -> "s" + index).toList();
@@ -65,7 +77,7 @@ class QueryStructureTest {
             Sql.execute(
                     databases.postgres,
                     definition
-                            + "; CREATE FUNCTION _source(%s) RETURNS text IMMUTABLE RETURN 's' || $1.k %% %d"
+                            + "; CREATE FUNCTION _source(%s) RETURNS text IMMUTABLE RETURN 's' || ($1.k + $1.id %% 12 / 11) %% %d"
                                     .formatted(tableName, sourceCount));
             for (int id = 0; id < ROW_COUNTS.get(tableName); id++) {
                 Sql.execute(
@@ -81,8 +93,8 @@ class QueryStructureTest {
                 databases.forEachRow(
                         tableName,
                         "TABLE " + tableName,
-                        (row, result) ->
-                                sources.get(result.getInt("k") % sourceCount).insert(row));
+                        (row, result) -> sources.get((result.getInt("k") + result.getInt("id") % 12 / 11) % sourceCount)
+                                .insert(row));
             }
         });
         databases.executeOnBoth("CREATE VIEW totals (key, total) AS SELECT k, sum(x) FROM a GROUP BY k");

@@ -1,6 +1,7 @@
 package io.livemirror.execution.executor;
 
 import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.plan.PlanNode;
@@ -11,6 +12,7 @@ import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input of a {@link Gather}, ready to run on any node: its parameters are literals, and each {@link Broadcast} is a
@@ -18,8 +20,30 @@ import java.util.Map;
  *
  * @param broadcasts the rows by their CTE ids, which are negative
  * @param filters runtime filters on the output
+ * @param maxGroupCount if positive, the plan is an aggregate, which fails as {@link GroupLimit} describes beyond this many groups
+ * @param stage the nodes that run the plan's exchanges, or null if it has none or runs on one node
  */
-public record Fragment(PlanNode plan, Map<Integer, RowBuffer> broadcasts, List<ColumnFilter> filters) {
+public record Fragment(
+        PlanNode plan,
+        Map<Integer, RowBuffer> broadcasts,
+        List<ColumnFilter> filters,
+        long maxGroupCount,
+        @Nullable Stage stage) {
+    /** One attempt to run a fragment on several nodes together. */
+    public record Stage(long id, List<Integer> nodeIds) {}
+
+    public Fragment withStage(@Nullable Stage newStage) {
+        return new Fragment(plan, broadcasts, filters, maxGroupCount, newStage);
+    }
+
+    /** Returns the row count at which the plan ends early, because its consumer needs no more. */
+    public long findRowLimit() {
+        PlanNode node = plan instanceof Project project ? project.input() : plan;
+        return node instanceof PlanNode.Limit limit && limit.limit() instanceof Literal count && !count.isNull()
+                ? count.longValue()
+                : Long.MAX_VALUE;
+    }
+
     /**
      * Returns whether every replica outputs the same rows of a source in the same order, so that another one can resume
      * after any row. That holds for a scan, which follows the row ids, below deterministic filters and projections.

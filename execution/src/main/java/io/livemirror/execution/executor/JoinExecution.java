@@ -1,11 +1,14 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.execution.exchange.ExchangePeers;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.operator.join.ExchangeJoin;
 import io.livemirror.execution.operator.join.HashJoin;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.CteScan;
+import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Project;
@@ -24,7 +27,11 @@ final class JoinExecution {
 
     static void executeJoin(Join node, NodeRun run) {
         HashJoin shared = run.scope().sharedJoins().get(node);
-        if (shared != null) {
+        ExchangePeers peers = run.executor().findPeers();
+        if (peers != null && node.left() instanceof Exchange left && node.right() instanceof Exchange right) {
+            new ExchangeJoin(run.scope().bindNode(node, Join.class), peers, run.context())
+                    .produceRows(run.getInput(left.input()), run.getInput(right.input()), run.filters(), run.sinks());
+        } else if (shared != null) {
             shared.probeTable(run.getInput(node.left()), run.filters(), run.sinks());
         } else if (node.isColocated() && run.scope().sources().size() > 1) {
             executeBySource(node, run);

@@ -30,8 +30,11 @@ public final class PlanCounters implements PlanStatistics {
     }
 
     /** Adds the result of {@link #exportFragment} to the nodes of {@code gather} that the fragment was copied from. */
-    public void importFragment(Gather gather, List<Map<String, Long>> fragmentCounters) {
-        List<PlanNode> nodes = listFragmentNodes(gather.input()).toList();
+    public void importFragment(Gather gather, Fragment fragment, List<Map<String, Long>> fragmentCounters) {
+        PlanNode.Exchange gathered =
+                fragment.maxGroupCount() > 0 ? FragmentDispatch.findOptionalExchange(gather.input()) : null;
+        List<PlanNode> nodes = listFragmentNodes(gathered == null ? gather.input() : gathered.input())
+                .toList();
         for (int index = 0; index < fragmentCounters.size(); index++) {
             PlanNode node = nodes.get(index);
             fragmentCounters.get(index).forEach((name, amount) -> addCounter(node, name, amount));

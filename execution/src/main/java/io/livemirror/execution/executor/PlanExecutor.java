@@ -4,6 +4,8 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.execution.aggregate.Aggregations;
+import io.livemirror.execution.exchange.ExchangeOperator;
+import io.livemirror.execution.exchange.ExchangePeers;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.operator.BatchSink;
@@ -15,12 +17,10 @@ import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.ProjectSink;
-import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.operator.TableFunctionSink;
-import io.livemirror.execution.operator.join.KeySet;
 import io.livemirror.execution.operator.sort.DistinctOnSink;
 import io.livemirror.execution.operator.sort.SetOperationOperator;
 import io.livemirror.execution.operator.sort.SortOperator;
@@ -32,6 +32,7 @@ import io.livemirror.execution.plan.PlanNode.BindReferences;
 import io.livemirror.execution.plan.PlanNode.Broadcast;
 import io.livemirror.execution.plan.PlanNode.CteScan;
 import io.livemirror.execution.plan.PlanNode.DistinctOn;
+import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
@@ -50,18 +51,14 @@ import io.livemirror.execution.plan.PlanNode.VirtualScan;
 import io.livemirror.execution.plan.PlanNode.Window;
 import io.livemirror.execution.plan.PlanNode.With;
 import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.TableScans;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +70,11 @@ import org.jspecify.annotations.Nullable;
 public final class PlanExecutor {
     private final QueryRuntime runtime;
     private final @Nullable GatewayServices gateway;
+    /** Set while the gateway runs the upper part of a fragment itself. */
+    private @Nullable FragmentDispatch dispatch;
+
+    private @Nullable ExchangePeers peers;
+    private @Nullable Fragment fragment;
 
     private PlanExecutor(QueryRuntime runtime, @Nullable GatewayServices gateway) {
         this.runtime = runtime;
@@ -86,13 +88,30 @@ public final class PlanExecutor {
         new PlanExecutor(runtime, gateway).createProducer(plan, scope).produceRows(List.of(), sinkFactory);
     }
 
+    /** Without {@code peers}, this node has all sources, and exchanges move nothing. */
     public static void executeFragment(
-            Fragment fragment, List<PinnedSource> sources, QueryRuntime runtime, Supplier<BatchSink> sinkFactory) {
+            Fragment fragment,
+            List<PinnedSource> sources,
+            @Nullable ExchangePeers peers,
+            QueryRuntime runtime,
+            Supplier<BatchSink> sinkFactory) {
         ExecutionScope scope =
                 new ExecutionScope(null, sources, Map.of(), fragment.broadcasts(), new IdentityHashMap<>(0));
-        new PlanExecutor(runtime, null)
-                .createProducer(fragment.plan(), scope)
-                .produceRows(fragment.filters(), sinkFactory);
+        PlanExecutor executor = new PlanExecutor(runtime, null);
+        executor.fragment = fragment;
+        executor.peers = peers;
+        executor.createProducer(fragment.plan(), scope).produceRows(fragment.filters(), sinkFactory);
+    }
+
+    PlanExecutor withDispatch(FragmentDispatch newDispatch) {
+        PlanExecutor executor = new PlanExecutor(runtime, gateway);
+        executor.dispatch = newDispatch;
+        return executor;
+    }
+
+    @Nullable
+    ExchangePeers findPeers() {
+        return peers;
     }
 
     RowProducer createProducer(PlanNode node, ExecutionScope scope) {
@@ -176,7 +195,8 @@ public final class PlanExecutor {
                         .produceRows(run.getInput(operation.left()), run.getInput(operation.right()), run.sinks());
             case With with -> CteExecution.executeWith(with, run);
             case RecursiveUnion union -> CteExecution.executeRecursiveUnion(union, run);
-            case Gather gather -> executeGather(gather, run);
+            case Gather gather -> new FragmentDispatch(gather, getGateway()).executeGather(run);
+            case Exchange exchange -> executeExchange(exchange, run);
             case Broadcast broadcast -> run.streamInput(broadcast.input(), run.filters(), output -> output);
         }
     }
@@ -221,10 +241,11 @@ public final class PlanExecutor {
                 output -> new ProjectSink(expressions, run.context().getEvaluationContext(), output));
     }
 
-    private static void executeAggregate(Aggregate aggregate, NodeRun run) {
+    private void executeAggregate(Aggregate aggregate, NodeRun run) {
         List<Integer> groupColumns = aggregate.groupColumns();
         List<ColumnFilter> filters = ColumnFilter.remapColumns(
                 run.filters(), column -> column < groupColumns.size() ? groupColumns.get(column) : -1);
+        GroupLimit limit = findGroupLimit(aggregate);
         MorselSource result = null;
         // Cached partial results ignore the runtime filters, but cost far less than a filtered scan.
         if (!run.scope().sources().isEmpty() && run.scope().references().isEmpty()) {
@@ -232,10 +253,22 @@ public final class PlanExecutor {
         }
         if (result == null) {
             BlockingOperator operator = Aggregations.create(aggregate, run.context());
-            run.getInput(aggregate.input()).produceRows(filters, operator::createSink);
+            run.getInput(aggregate.input())
+                    .produceRows(
+                            filters,
+                            limit == null ? operator::createSink : () -> limit.sampleInput(operator.createSink()));
             result = operator.finishInput();
         }
-        run.outputMorsels(result);
+        run.context()
+                .runPipeline(
+                        result,
+                        limit == null ? run.sinks() : StreamingSink.mapBatches(run.sinks(), limit::countOutput));
+    }
+
+    private @Nullable GroupLimit findGroupLimit(Aggregate aggregate) {
+        return fragment != null && fragment.maxGroupCount() > 0 && aggregate.step() == Aggregate.Step.PARTIAL
+                ? new GroupLimit(aggregate, fragment.maxGroupCount())
+                : null;
     }
 
     private static void executeSort(PlanNode input, List<SortKey> keys, long rowLimit, NodeRun run) {
@@ -243,29 +276,15 @@ public final class PlanExecutor {
                 .produceRows(run.getInput(input), run.sinks());
     }
 
-    private void executeGather(Gather gather, NodeRun run) {
-        List<PlanNode> broadcastInputs = new ArrayList<>();
-        PlanNode plan = cutFragment(gather.input(), broadcastInputs, run);
-        Map<Integer, RowBuffer> broadcasts = Collections.synchronizedMap(new TreeMap<>());
-        // Each input waits for at least one round trip to the other nodes.
-        run.context()
-                .runInParallel(
-                        broadcastInputs.size(),
-                        index -> broadcasts.put(-1 - index, run.collectRows(broadcastInputs.get(index), run.scope())));
-        // A top-N threshold changes while its input runs, so only the key sets of joins can be sent.
-        List<ColumnFilter> filters = run.filters().stream()
-                .filter(filter -> filter.values() instanceof KeySet keys && keys.isWorthSending())
-                .toList();
-        getGateway().runFragment(gather, new Fragment(plan, broadcasts, filters), run.context(), run.sinks());
-    }
-
-    private static PlanNode cutFragment(PlanNode node, List<PlanNode> broadcastInputs, NodeRun run) {
-        if (node instanceof Broadcast broadcast) {
-            broadcastInputs.add(broadcast.input());
-            return new CteScan(-broadcastInputs.size(), PlanNodes.getOutputTypes(broadcast));
+    private void executeExchange(Exchange exchange, NodeRun run) {
+        if (dispatch != null && !PlanNodes.hasExchange(exchange.input())) {
+            dispatch.runFragment(exchange.input(), exchange.maxGatheredGroupCount(), run);
+        } else if (peers == null) {
+            run.outputInput(exchange.input(), run.scope());
+        } else {
+            ExchangeOperator.of(exchange, peers, run.context())
+                    .produceRows(run.getInput(exchange.input()), run.filters(), run.sinks());
         }
-        return new PlanRewriter(input -> cutFragment(input, broadcastInputs, run), run.scope()::bindExpression)
-                .rewriteNode(node);
     }
 
     private static boolean mayWidenBatches(PlanNode node) {

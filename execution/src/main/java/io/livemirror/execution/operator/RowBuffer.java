@@ -146,4 +146,12 @@ public final class RowBuffer implements AutoCloseable {
         memoryBytes = 0;
         reservation.close();
     }
+
+    /** Returns a producer of the rows, which closes this buffer when it has run. */
+    public RowProducer drainRows() {
+        return (_, sinkFactory) -> {
+            context.runPipeline(getMorsels(), sinkFactory);
+            close();
+        };
+    }
 }

@@ -195,4 +195,21 @@ public sealed interface PlanNode {
     /** Below a {@link Gather}: runs {@code input} once on the gateway and gives all its rows to every fragment. */
     @JsonTypeName("23")
     record Broadcast(PlanNode input) implements PlanNode {}
+
+    /**
+     * Below a {@link Gather}: moves rows between the fragments, so that those with equal {@code keyColumns} are in one. A {@link
+     * Join} has it on both inputs or on neither.
+     *
+     * @param shardKeyColumns key columns whose equal values are usually in one fragment already, or none
+     * @param maxGatheredGroupCount if positive, the input is a partial aggregate, and the gateway finishes it unless a fragment has more groups
+     * @param maxReplicatedRowCount for a join's right input: how many copies of its rows may be sent so that the left rows stay. Without keys, any number may.
+     */
+    @JsonTypeName("24")
+    record Exchange(
+            PlanNode input,
+            List<Integer> keyColumns,
+            List<Integer> shardKeyColumns,
+            long maxGatheredGroupCount,
+            long maxReplicatedRowCount)
+            implements PlanNode {}
 }

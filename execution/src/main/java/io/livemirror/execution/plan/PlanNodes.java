@@ -11,6 +11,7 @@ import io.livemirror.execution.plan.PlanNode.BindReferences;
 import io.livemirror.execution.plan.PlanNode.Broadcast;
 import io.livemirror.execution.plan.PlanNode.CteScan;
 import io.livemirror.execution.plan.PlanNode.DistinctOn;
+import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
@@ -61,6 +62,7 @@ public final class PlanNodes {
             case With with -> List.of(with.definition(), with.body());
             case RecursiveUnion union -> List.of(union.initial(), union.step());
             case Gather gather -> List.of(gather.input());
+            case Exchange exchange -> List.of(exchange.input());
             case Broadcast broadcast -> List.of(broadcast.input());
         };
     }
@@ -71,6 +73,12 @@ public final class PlanNodes {
         for (PlanNode input : getInputs(root)) {
             visitNodes(input, visitor);
         }
+    }
+
+    /** Returns whether the fragment that starts at {@code node} has an {@link Exchange}. */
+    public static boolean hasExchange(PlanNode node) {
+        return node instanceof Exchange
+                || (!(node instanceof Broadcast) && getInputs(node).stream().anyMatch(PlanNodes::hasExchange));
     }
 
     public static List<DataType> getOutputTypes(PlanNode node) {
@@ -107,7 +115,7 @@ public final class PlanNodes {
             case UnionAll union -> getCommonTypes(union.inputs());
             case SetOperation operation -> getCommonTypes(getInputs(operation));
             case RecursiveUnion union -> getCommonTypes(getInputs(union));
-            case Filter _, Sort _, TopN _, Limit _, DistinctOn _, Gather _, Broadcast _ ->
+            case Filter _, Sort _, TopN _, Limit _, DistinctOn _, Gather _, Broadcast _, Exchange _ ->
                 getOutputTypes(getInputs(node).getFirst());
         };
     }

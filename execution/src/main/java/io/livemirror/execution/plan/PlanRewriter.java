@@ -8,6 +8,7 @@ import io.livemirror.execution.plan.PlanNode.BindReferences;
 import io.livemirror.execution.plan.PlanNode.Broadcast;
 import io.livemirror.execution.plan.PlanNode.CteScan;
 import io.livemirror.execution.plan.PlanNode.DistinctOn;
+import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
@@ -130,6 +131,13 @@ public final class PlanRewriter {
                 new RecursiveUnion(union.cteId(), mapInput(union.initial()), mapInput(union.step()), union.isAll());
             case Gather gather ->
                 new Gather(mapInput(gather.input()), gather.sourceNames(), gather.requiresSingleSource());
+            case Exchange exchange ->
+                new Exchange(
+                        mapInput(exchange.input()),
+                        exchange.keyColumns(),
+                        exchange.shardKeyColumns(),
+                        exchange.maxGatheredGroupCount(),
+                        exchange.maxReplicatedRowCount());
             case Broadcast broadcast -> new Broadcast(mapInput(broadcast.input()));
         };
     }

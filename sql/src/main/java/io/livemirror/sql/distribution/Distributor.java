@@ -3,10 +3,12 @@ package io.livemirror.sql.distribution;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
@@ -14,6 +16,7 @@ import io.livemirror.sql.logical.LogicalOperator.Broadcast;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
+import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Gather;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
@@ -36,8 +39,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Inserts Gather and Broadcast operators. An operator stays beside the data while each source's rows can be processed
- * without the others', and is otherwise split into a part that reduces them there and a part on the gateway.
+ * Inserts Gather, Broadcast and Exchange operators. An operator stays beside the data while each source's rows can be
+ * processed without the others'. Otherwise it reduces them there, and finishes on the gateway or, if they are many, on all nodes.
  */
 public final class Distributor {
     /** A broadcast row crosses the network once to the gateway and once to each of several nodes. */
@@ -45,10 +48,19 @@ public final class Distributor {
 
     private static final double MAX_SMALL_ROW_COUNT = 10_000;
 
+    public static final long DEFAULT_MIN_EXCHANGE_ROW_COUNT = 200_000;
+
+    /** The share of the minimum of an exchange that one node's groups must exceed. */
+    private static final int GATHERED_GROUP_DIVISOR = 4;
+
     private final CardinalityEstimator estimator = new CardinalityEstimator();
     private final boolean hasSingleSource;
 
-    public Distributor(int sourceCount) {
+    private final long minExchangeRowCount;
+
+    /** {@code minExchangeRowCount} is the estimated input from which an operator finishes on all nodes. */
+    public Distributor(int sourceCount, long minExchangeRowCount) {
+        this.minExchangeRowCount = minExchangeRowCount;
         hasSingleSource = sourceCount == 1;
     }
 
@@ -80,19 +92,14 @@ public final class Distributor {
         }
         return switch (node.getOperator()) {
             case Scan scan ->
-                new RowDistribution(node, true, List.of(new SourceKey(scan.getSourceColumn(), false)), null);
+                new RowDistribution(
+                        node, true, List.of(new SourceKey(scan.getSourceColumn(), false)), null, NodeKeys.ofScan(scan));
             case Filter filter ->
                 placeWithInput(node, placeNode(node.getInput())).restrictSources(filter.conjuncts());
             case Compute _, TableFunction _, GroupingSets _ -> placeWithInput(node, placeNode(node.getInput()));
-            case Aggregate aggregate -> placeAggregate(aggregate, placeNode(node.getInput()));
-            case Window window -> {
-                RowDistribution input = placeNode(node.getInput());
-                yield placeWithInput(
-                        node,
-                        isGroupedBySource(input, window.partitionKeys())
-                                ? input
-                                : RowDistribution.ofGateway(gatherRows(input)));
-            }
+            case Aggregate aggregate -> placeAggregate(aggregate, node.getInput());
+            case Window window ->
+                placeWithInput(node, groupRows(placeNode(node.getInput()), node.getInput(), window.partitionKeys()));
             case Limit limit -> placeLimit(limit, node.getInput());
             case DistinctOn distinct
             when node.getInput().getOperator() instanceof Sort sort ->
@@ -119,25 +126,58 @@ public final class Distributor {
         return input.withPlan(node.withInputs(input.plan()));
     }
 
-    private boolean isGroupedBySource(RowDistribution input, List<Expression> groupKeys) {
+    private boolean isGrouped(RowDistribution input, List<Expression> groupKeys) {
         return !input.isDistributed()
                 || hasSingleSource
+                || input.nodeKeys().isPartitionedBy(groupKeys)
                 || input.sourceKeys().stream().anyMatch(key -> key.isCoveredBy(groupKeys));
     }
 
-    private RowDistribution placeAggregate(Aggregate aggregate, RowDistribution input) {
+    /** A correlated subquery runs once per outer row, which the estimate does not describe. */
+    private boolean isLarge(LogicalNode rows) {
+        return estimator.estimateRowCount(rows) >= (double) minExchangeRowCount
+                && rows.getFreeColumns().isEmpty();
+    }
+
+    /** Moves {@code input}, which is the placement of {@code rows}, so that equal {@code keys} are on one node. */
+    private RowDistribution groupRows(RowDistribution input, LogicalNode rows, List<Expression> keys) {
+        if (isGrouped(input, keys)) {
+            return input;
+        }
+        if (ColumnSet.of(keys).isEmpty()
+                || !isLarge(rows)
+                || keys.stream().anyMatch(ExpressionProperties::isVolatile)) {
+            return RowDistribution.ofGateway(gatherRows(input));
+        }
+        Exchange exchange = new Exchange(keys, input.nodeKeys().findShardKey(keys), 0, 0);
+        return input.withExchangedPlan(
+                LogicalNode.of(exchange, input.plan()), input.nodeKeys().applyExchange(exchange, keys));
+    }
+
+    private RowDistribution placeAggregate(Aggregate aggregate, LogicalNode rows) {
+        RowDistribution input = placeNode(rows);
         List<Expression> keys = Assignment.getValues(aggregate.keys());
-        if (isGroupedBySource(input, keys)) {
-            LogicalNode plan = LogicalNode.of(aggregate, input.plan());
+        List<Expression> outputKeys = List.copyOf(Assignment.getColumns(aggregate.keys()));
+        if (isGrouped(input, keys) || !aggregate.calls().stream().allMatch(AggregateInvocation::isSplittable)) {
+            RowDistribution grouped = groupRows(input, rows, keys);
+            LogicalNode plan = LogicalNode.of(aggregate, grouped.plan());
             return new RowDistribution(
                     plan,
-                    input.isDistributed(),
-                    selectVisibleKeys(input.sourceKeys().stream(), plan),
-                    hasSingleSource ? null : input.sourceNames());
+                    grouped.isDistributed(),
+                    selectVisibleKeys(grouped.sourceKeys().stream(), plan),
+                    hasSingleSource ? null : grouped.sourceNames(),
+                    grouped.nodeKeys());
         }
-        boolean isTwoPhase = aggregate.calls().stream().allMatch(AggregateInvocation::isSplittable);
-        return RowDistribution.ofGateway(
-                LogicalNode.of(new Aggregate(aggregate.keys(), aggregate.calls(), isTwoPhase), gatherRows(input)));
+
+        Aggregate twoPhase = new Aggregate(aggregate.keys(), aggregate.calls(), true);
+        long maxGroupCount = minExchangeRowCount / GATHERED_GROUP_DIVISOR;
+        if (keys.isEmpty() || !isLarge(rows) || estimator.findMaxGroupCount(keys) <= (double) maxGroupCount) {
+            return RowDistribution.ofGateway(LogicalNode.of(twoPhase, gatherRows(input)));
+        }
+        Exchange exchange = new Exchange(keys, input.nodeKeys().findShardKey(keys), maxGroupCount, 0);
+        return input.withExchangedPlan(
+                LogicalNode.of(twoPhase, LogicalNode.of(exchange, input.plan())),
+                input.nodeKeys().applyExchange(exchange, outputKeys));
     }
 
     private static List<SourceKey> selectVisibleKeys(Stream<SourceKey> keys, LogicalNode plan) {
@@ -158,9 +198,16 @@ public final class Distributor {
                     placeReduction(input.getInput(), rows -> LogicalNode.of(topN, rows))
                             .plan()));
         }
-        return limit.offset() == null && count != null && !ExpressionProperties.isVolatile(count)
-                ? placeReduction(input, rows -> LogicalNode.of(limit, rows))
-                : RowDistribution.ofGateway(LogicalNode.of(limit, distributePlan(input)));
+        RowDistribution rows = placeNode(input);
+        // A node that reaches the limit leaves its exchanges, which the gateway must recognize from the row count.
+        boolean isPushed = rows.isDistributed()
+                && limit.offset() == null
+                && count != null
+                && !ExpressionProperties.isVolatile(count)
+                && (count instanceof Literal
+                        || rows.plan().listOperators().stream().noneMatch(Exchange.class::isInstance));
+        return RowDistribution.ofGateway(LogicalNode.of(
+                limit, gatherRows(isPushed ? rows.withPlan(LogicalNode.of(limit, rows.plan())) : rows)));
     }
 
     /** Applies an idempotent {@code reduction} beside the data, and again to the gathered rows. */
@@ -178,6 +225,7 @@ public final class Distributor {
                             operation,
                             inputs.stream().map(RowDistribution::plan).toList()),
                     List.of(),
+                    NodeKeys.NONE,
                     inputs);
         }
         return RowDistribution.ofGateway(
@@ -206,16 +254,27 @@ public final class Distributor {
             Stream<SourceKey> keys = Stream.concat(
                     left.sourceKeys().stream().map(key -> padsLeft ? key.allowNulls() : key),
                     right.sourceKeys().stream().map(key -> padsRight ? key.allowNulls() : key));
-            return RowDistribution.ofDistributed(plan, selectVisibleKeys(keys, plan), List.of(left, right));
+            return RowDistribution.ofDistributed(
+                    plan,
+                    selectVisibleKeys(keys, plan),
+                    new NodeKeys(NodeKeys.uniteShardKeys(left, right), List.of()),
+                    List.of(left, right));
         }
-        // Every fragment has all broadcast rows, so none can tell which of them have no match.
-        boolean preservesRight = join.type() == JoinType.RIGHT
-                || join.type() == JoinType.FULL
-                || !join.type().hasLeftColumns();
-        if (left.isDistributed()
-                && !preservesRight
+        boolean prefersBroadcast = left.isDistributed()
+                && JoinExchanges.canBroadcastRight(join.type())
                 && !readsCommonTable(rightInput)
-                && isBroadcastCheaper(leftInput, rightInput)) {
+                && isBroadcastCheaper(leftInput, rightInput);
+        JoinExchanges exchanges = new JoinExchanges(join, left, right);
+        if (exchanges.isPossible()
+                && (isLarge(rightInput)
+                        || (isLarge(leftInput)
+                                && (!prefersBroadcast
+                                        || (exchanges.isOnShardKey()
+                                                && estimator.estimateRowCount(rightInput) > MAX_SMALL_ROW_COUNT))))) {
+            return exchanges.placeJoin(
+                    (long) (estimator.estimateRowCount(leftInput) / BROADCAST_COST_RATIO), prefersBroadcast);
+        }
+        if (prefersBroadcast) {
             return left.withPlan(LogicalNode.of(join, left.plan(), LogicalNode.of(new Broadcast(), gatherRows(right))));
         }
         return RowDistribution.ofGateway(LogicalNode.of(join, gatherRows(left), gatherRows(right)));

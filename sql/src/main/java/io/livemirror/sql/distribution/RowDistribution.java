@@ -18,31 +18,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isDistributed whether the plan runs beside the data instead of on the gateway
  * @param sourceKeys identify the source of a distributed row
- * @param sourceNames the only sources that can have rows, or null if any can
+ * @param sourceNames the only sources that can have rows,  or null if any can
+ * @param nodeKeys what determines the node of a distributed row
  */
 record RowDistribution(
         LogicalNode plan,
         boolean isDistributed,
         List<SourceKey> sourceKeys,
-        @Nullable Set<String> sourceNames) {
+        @Nullable Set<String> sourceNames,
+        NodeKeys nodeKeys) {
     static RowDistribution ofGateway(LogicalNode plan) {
-        return new RowDistribution(plan, false, List.of(), null);
+        return new RowDistribution(plan, false, List.of(), null, NodeKeys.NONE);
     }
 
     RowDistribution withPlan(LogicalNode newPlan) {
-        return new RowDistribution(newPlan, isDistributed, sourceKeys, sourceNames);
+        return new RowDistribution(newPlan, isDistributed, sourceKeys, sourceNames, nodeKeys);
+    }
+
+    /** Returns the placement of {@code newPlan}, whose rows have left their sources. */
+    RowDistribution withExchangedPlan(LogicalNode newPlan, NodeKeys newKeys) {
+        return new RowDistribution(newPlan, true, List.of(), sourceNames, newKeys);
     }
 
     /** Places {@code plan} beside the data, where its distributed {@code inputs} are. */
-    static RowDistribution ofDistributed(LogicalNode plan, List<SourceKey> sourceKeys, List<RowDistribution> inputs) {
+    static RowDistribution ofDistributed(
+            LogicalNode plan, List<SourceKey> sourceKeys, NodeKeys nodeKeys, List<RowDistribution> inputs) {
         Set<String> sourceNames = new TreeSet<>();
         for (RowDistribution input : inputs) {
             if (input.sourceNames == null) {
-                return new RowDistribution(plan, true, sourceKeys, null);
+                return new RowDistribution(plan, true, sourceKeys, null, nodeKeys);
             }
             sourceNames.addAll(input.sourceNames);
         }
-        return new RowDistribution(plan, true, sourceKeys, sourceNames);
+        return new RowDistribution(plan, true, sourceKeys, sourceNames, nodeKeys);
     }
 
     /** Returns whether {@code value} is the {@code _source} of every row, which an outer join's padding would not be. */
@@ -67,7 +75,8 @@ record RowDistribution(
                         sourceKeys,
                         names.stream()
                                 .map(name -> new String(((Literal) name).bytesValue(), StandardCharsets.UTF_8))
-                                .collect(Collectors.toCollection(TreeSet::new)));
+                                .collect(Collectors.toCollection(TreeSet::new)),
+                        nodeKeys);
             }
         }
         return this;

@@ -10,6 +10,7 @@ import io.livemirror.execution.plan.PlanNode.Apply;
 import io.livemirror.execution.plan.PlanNode.BindReferences;
 import io.livemirror.execution.plan.PlanNode.CteScan;
 import io.livemirror.execution.plan.PlanNode.DistinctOn;
+import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
@@ -166,6 +167,10 @@ public final class PlanFormatter {
                 details.put("Partition Key", joinItems(window.partitionColumns(), inputs::get));
                 details.put("Sort Key", formatSortKeys(window.orderKeys(), inputs));
                 details.put("Calls", String.join(", ", outputs.subList(inputs.size(), outputs.size())));
+            }
+            case Exchange exchange -> {
+                details.put("Key", joinItems(exchange.keyColumns(), inputs::get));
+                details.put("Shard Key", joinItems(exchange.shardKeyColumns(), inputs::get));
             }
             case Gather gather
             when gather.sourceNames() != null -> details.put("Sources", String.join(", ", gather.sourceNames()));

@@ -47,7 +47,7 @@ public sealed interface LogicalOperator {
     /**
      * Outputs only its keys and results.
      *
-     * @param isTwoPhase whether the input is a {@link Gather} below which partial states are computed
+     * @param isTwoPhase whether the input is a {@link Gather} or an {@link Exchange} below which partial states are computed
      */
     record Aggregate(List<Assignment> keys, List<AggregateInvocation> calls, boolean isTwoPhase)
             implements LogicalOperator {
@@ -133,4 +133,9 @@ public sealed interface LogicalOperator {
     record Gather(@Nullable List<String> sourceNames, boolean requiresSingleSource) implements LogicalOperator {}
 
     record Broadcast() implements LogicalOperator {}
+
+    /** See {@link io.livemirror.execution.plan.PlanNode.Exchange}. */
+    record Exchange(
+            List<Expression> keys, List<Expression> shardKeys, long maxGatheredGroupCount, long maxReplicatedRowCount)
+            implements LogicalOperator {}
 }

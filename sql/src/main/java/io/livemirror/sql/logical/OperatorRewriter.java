@@ -9,6 +9,7 @@ import io.livemirror.sql.logical.LogicalOperator.Broadcast;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
+import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Gather;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
@@ -100,6 +101,12 @@ public record OperatorRewriter(
                 new RecursiveUnion(
                         union.cteId(), union.isAll(), mapColumns(union.columns()), mapLists(union.inputValues()));
             case With with -> new With(with.cteId(), mapList(with.values()), with.materialized());
+            case Exchange exchange ->
+                new Exchange(
+                        mapList(exchange.keys()),
+                        mapList(exchange.shardKeys()),
+                        exchange.maxGatheredGroupCount(),
+                        exchange.maxReplicatedRowCount());
             case Gather _, Broadcast _ -> operator;
         };
     }

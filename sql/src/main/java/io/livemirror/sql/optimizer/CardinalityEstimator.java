@@ -8,6 +8,7 @@ import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
@@ -154,6 +155,15 @@ public final class CardinalityEstimator {
                         * getRemainingFraction(key.value()))
                 .reduce(1, (left, right) -> left * right);
         return Math.min(inputRowCount, keyCount);
+    }
+
+    /** Returns the most groups that the statistics allow for {@code keys}, whose input this estimator has seen. */
+    public double findMaxGroupCount(List<Expression> keys) {
+        double groupCount = 1;
+        for (int columnId : ColumnSet.of(keys).getIds()) {
+            groupCount *= columns.getOrDefault(columnId, ColumnEstimate.UNKNOWN).getDistinctCount(Double.MAX_VALUE);
+        }
+        return groupCount;
     }
 
     /** Estimates the groups of one input of {@code join}. A join key without statistics is assumed to be a foreign key. */

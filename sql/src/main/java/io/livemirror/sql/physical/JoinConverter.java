@@ -9,6 +9,7 @@ import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,8 @@ final class JoinConverter {
         ColumnSet keptColumns = required.unite(ColumnSet.of(conditions));
         ColumnSet inputColumns =
                 keptColumns.unite(ColumnSet.of(equalities)).unite(ColumnSet.of(join.membershipTests()));
-        ProjectionBuilder left = projectInput(node.getInput(), inputColumns);
-        ProjectionBuilder right = projectInput(node.getSecondInput(), inputColumns);
+        ProjectionBuilder left = projectInput(skipExchange(node.getInput()), inputColumns);
+        ProjectionBuilder right = projectInput(skipExchange(node.getSecondInput()), inputColumns);
         List<JoinKey> keys = new ArrayList<>();
         for (Comparison equality : equalities) {
             keys.add(new JoinKey(
@@ -56,8 +57,8 @@ final class JoinConverter {
                     right.findOrAddValue(((Comparison) test).right()),
                     JoinKey.NullMode.UNKNOWN));
         }
-        Layout leftLayout = left.buildLayout();
-        Layout rightLayout = right.buildLayout();
+        Layout leftLayout = buildInput(node.getInput(), left);
+        Layout rightLayout = buildInput(node.getSecondInput(), right);
         Expression condition = conditions.isEmpty()
                 ? null
                 : Layout.resolveColumns(
@@ -81,6 +82,17 @@ final class JoinConverter {
                         outputPositions,
                         join.isColocated()),
                 outputPositions.stream().map(columnIds::get).toList());
+    }
+
+    private static LogicalNode skipExchange(LogicalNode input) {
+        return input.getOperator() instanceof Exchange ? input.getInput() : input;
+    }
+
+    /** A join runs the exchanges of its inputs itself, so no projection may be between them. */
+    private static Layout buildInput(LogicalNode input, ProjectionBuilder projection) {
+        return input.getOperator() instanceof Exchange exchange
+                ? PhysicalPlanner.addExchange(exchange, projection)
+                : projection.buildLayout();
     }
 
     private static ProjectionBuilder projectInput(LogicalNode input, ColumnSet columns) {

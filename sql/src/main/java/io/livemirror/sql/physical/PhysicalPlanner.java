@@ -15,12 +15,14 @@ import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.LogicalOperator.Broadcast;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
+import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Gather;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
@@ -152,11 +154,20 @@ public final class PhysicalPlanner {
                                 keys));
             case DistinctOn distinct ->
                 addOperator(projection, projection.findOrAddValues(distinct.keys()), PlanNode.DistinctOn::new);
+            case Exchange exchange -> addExchange(exchange, projection);
             case Gather gather -> projection.buildLayout().withPlan(createGather(gather, projection.buildPlan()));
             case Broadcast _ -> projection.buildLayout().withPlan(new PlanNode.Broadcast(projection.buildPlan()));
             default ->
                 throw new IllegalArgumentException("operator=" + node.getOperator() + " does not have one input");
         };
+    }
+
+    static Layout addExchange(Exchange exchange, ProjectionBuilder projection) {
+        List<Integer> shardKeys = projection.findOrAddValues(exchange.shardKeys());
+        return addOperator(
+                projection,
+                projection.findOrAddValues(exchange.keys()),
+                (plan, keys) -> new PlanNode.Exchange(plan, keys, shardKeys, 0, exchange.maxReplicatedRowCount()));
     }
 
     private static <K> Layout addOperator(
@@ -204,11 +215,19 @@ public final class PhysicalPlanner {
                 keys,
                 calls);
         if (aggregate.isTwoPhase()) {
-            plan = new PlanNode.Aggregate(
-                    createGather((Gather) node.getInput().getOperator(), plan),
-                    PlanNode.Aggregate.Step.FINAL,
-                    IntStream.range(0, keys.size()).boxed().toList(),
-                    calls);
+            List<Integer> stateKeys = IntStream.range(0, keys.size()).boxed().toList();
+            LogicalOperator transfer = node.getInput().getOperator();
+            PlanNode states = transfer instanceof Exchange exchange
+                    ? new PlanNode.Exchange(
+                            plan,
+                            stateKeys,
+                            exchange.shardKeys().stream()
+                                    .map(Assignment.getValues(aggregate.keys())::indexOf)
+                                    .toList(),
+                            exchange.maxGatheredGroupCount(),
+                            0)
+                    : createGather((Gather) transfer, plan);
+            plan = new PlanNode.Aggregate(states, PlanNode.Aggregate.Step.FINAL, stateKeys, calls);
         }
         return Layout.of(plan, OperatorRewriter.getDefinedColumns(aggregate));
     }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the plans of recent statements, and reuses one while the catalog still gives the answers that it was planned from. */
 public final class CachingQueryPlanner implements QueryPlanner {
-    private record Key(String statementText, List<DataType> parameterTypes) {}
+    private record Key(String statementText, List<DataType> parameterTypes, long minExchangeRowCount) {}
 
     private record Entry(PlannedQuery query, PlanDependencies dependencies, long byteCount) {}
 
@@ -38,12 +38,16 @@ public final class CachingQueryPlanner implements QueryPlanner {
 
     @Override
     public PlannedQuery planQuery(
-            String statementText, Statement.Select select, List<DataType> parameterTypes, RelationLookup lookup) {
-        Key key = new Key(statementText, List.copyOf(parameterTypes));
+            String statementText,
+            Statement.Select select,
+            List<DataType> parameterTypes,
+            RelationLookup lookup,
+            long minExchangeRowCount) {
+        Key key = new Key(statementText, List.copyOf(parameterTypes), minExchangeRowCount);
         Entry entry = findEntry(key);
         if (entry == null || !entry.dependencies.isCurrent(lookup)) {
             PlanDependencies dependencies = new PlanDependencies();
-            PlannedQuery query = createPlan(select.query(), key.parameterTypes, dependencies.wrapLookup(lookup));
+            PlannedQuery query = createPlan(select.query(), key, dependencies.wrapLookup(lookup));
             entry = new Entry(
                     query, dependencies, 2L * statementText.length() + PlanNodes.estimateRetainedBytes(query.plan()));
             addEntry(key, entry);
@@ -51,15 +55,15 @@ public final class CachingQueryPlanner implements QueryPlanner {
         return entry.query;
     }
 
-    private static PlannedQuery createPlan(Query query, List<DataType> parameterTypes, RelationLookup lookup) {
+    private static PlannedQuery createPlan(Query query, Key key, RelationLookup lookup) {
         try {
-            StatementBinder.BoundStatement statement = StatementBinder.bindStatement(query, parameterTypes, lookup);
+            StatementBinder.BoundStatement statement = StatementBinder.bindStatement(query, key.parameterTypes, lookup);
             List<NamedColumn> outputs = statement.query().columns();
             List<Expression> values = NamedColumn.getValues(outputs);
             int sourceCount = lookup.getSourceCount();
             LogicalNode plan = Optimizer.optimizePlan(
                     statement.query().plan(), ColumnSet.of(values), statement.allocator(), sourceCount);
-            plan = new Distributor(sourceCount).distributePlan(plan);
+            plan = new Distributor(sourceCount, key.minExchangeRowCount).distributePlan(plan);
             List<Relation.Column> columns = outputs.stream()
                     .map(column ->
                             new Relation.Column(column.name(), column.value().type()))

@@ -2,6 +2,7 @@ package io.livemirror.sql.planner;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.distribution.Distributor;
 import io.livemirror.sql.relation.RelationLookup;
 import java.util.List;
 
@@ -13,7 +14,17 @@ public interface QueryPlanner {
      *
      * @param statementText the text of the statement that contains {@code select}, which identifies it
      * @param parameterTypes the declared types; the type of a missing or {@link DataType#UNKNOWN} entry is inferred
+     * @param minExchangeRowCount the estimated input from which an operator finishes on all nodes
      */
     PlannedQuery planQuery(
-            String statementText, Statement.Select select, List<DataType> parameterTypes, RelationLookup lookup);
+            String statementText,
+            Statement.Select select,
+            List<DataType> parameterTypes,
+            RelationLookup lookup,
+            long minExchangeRowCount);
+
+    default PlannedQuery planQuery(
+            String statementText, Statement.Select select, List<DataType> parameterTypes, RelationLookup lookup) {
+        return planQuery(statementText, select, parameterTypes, lookup, Distributor.DEFAULT_MIN_EXCHANGE_ROW_COUNT);
+    }
 }

@@ -14,33 +14,38 @@ class PlanShapeTest {
     private final TestCatalog catalog = TestCatalog.createLogisticsCatalog();
 
     @Test
-    void splitsAggregateAroundGather() {
+    void splitsAggregateAroundExchange() {
         assertThat(catalog.explainQuery("SELECT hub_id, count(*) FROM parcel WHERE status = 'stuck' GROUP BY hub_id"))
                 .isEqualTo("""
-                Final Aggregate
-                  Group Key: hub_id
-                  Calls: count(*)
-                  ->  Gather
-                        ->  Partial Aggregate
-                              Group Key: hub_id
-                              Calls: count(*)
-                              ->  Table Scan on parcel
-                                    Columns: hub_id
-                                    Filter: (status = 'stuck')""");
+                Gather
+                  ->  Final Aggregate
+                        Group Key: hub_id
+                        Calls: count(*)
+                        ->  Exchange
+                              Key: hub_id
+                              ->  Partial Aggregate
+                                    Group Key: hub_id
+                                    Calls: count(*)
+                                    ->  Table Scan on parcel
+                                          Columns: hub_id
+                                          Filter: (status = 'stuck')""");
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SELECT _source, sum(weight) FROM parcel GROUP BY 1 | Gather(SINGLE(parcel))
-            SELECT order_id, sum(weight) FROM parcel GROUP BY 1 | FINAL(Gather(PARTIAL(parcel)))
-            SELECT count(DISTINCT hub_id), count(*) FROM parcel | SINGLE(FINAL(Gather(PARTIAL(parcel))))
+            SELECT order_id, sum(weight) FROM parcel GROUP BY 1 | Gather(FINAL(Exchange(PARTIAL(parcel))))
+            SELECT name, count(*) FROM hub GROUP BY 1 | FINAL(Gather(PARTIAL(hub)))
+            SELECT sum(weight) OVER (PARTITION BY hub_id) FROM parcel | Gather(Window(Exchange(parcel)))
+            SELECT order_id, array_agg(channel) FROM parcel JOIN orders USING (order_id) GROUP BY 1 | Gather(SINGLE(INNER(Exchange(parcel), Exchange(orders))))
+            SELECT count(DISTINCT hub_id), count(*) FROM parcel | FINAL(Gather(PARTIAL(FINAL(Exchange(PARTIAL(parcel))))))
             SELECT * FROM parcel ORDER BY weight LIMIT 5 | Limit(TopN(Gather(TopN(parcel))))
             SELECT 1 FROM orders JOIN parcel USING (order_id) WHERE orders._source = parcel._source | Gather(colocated INNER(parcel, orders))
             SELECT 1 FROM parcel p, hub h WHERE p._source = h._source AND p.hub_id = h.hub_id | Gather(colocated INNER(parcel, hub))
             SELECT 1 FROM hub JOIN parcel USING (hub_id) | Gather(INNER(parcel, Broadcast(Gather(hub))))
-            SELECT name, count(*), avg(weight) FILTER (WHERE status = 'a') FROM hub LEFT JOIN parcel USING (hub_id) GROUP BY 1 | SINGLE(RIGHT(FINAL(Gather(PARTIAL(parcel))), Gather(hub)))
-            SELECT 1 FROM hub WHERE hub_id NOT IN (SELECT hub_id FROM parcel) | Gather(NULL_AWARE_ANTI(hub, Broadcast(FINAL(Gather(PARTIAL(parcel))))))
-            SELECT 1 FROM parcel JOIN orders ON parcel_id = customer_id | INNER(Gather(parcel), Gather(orders))
+            SELECT name, count(*), avg(weight) FILTER (WHERE status = 'a') FROM hub LEFT JOIN parcel USING (hub_id) GROUP BY 1 | SINGLE(RIGHT(Gather(FINAL(Exchange(PARTIAL(parcel)))), Gather(hub)))
+            SELECT 1 FROM hub WHERE hub_id NOT IN (SELECT hub_id FROM parcel) | Gather(NULL_AWARE_ANTI(hub, Broadcast(Gather(FINAL(Exchange(PARTIAL(parcel)))))))
+            SELECT 1 FROM parcel JOIN orders ON parcel_id = customer_id | Gather(INNER(Exchange(parcel), Exchange(orders)))
             SELECT 1 FROM parcel LEFT JOIN hub USING (hub_id) WHERE name = 'a' | Gather(INNER(parcel, Broadcast(Gather(hub))))
             SELECT 1 FROM parcel p WHERE NOT EXISTS (SELECT FROM orders o WHERE o.order_id = p.order_id AND o._source = p._source) | Gather(colocated ANTI(parcel, orders))
             SELECT 1 FROM orders WHERE (order_id, _source) IN (SELECT order_id, _source FROM parcel) | Gather(colocated RIGHT_SEMI(parcel, orders))

@@ -52,11 +52,23 @@ public final class HashJoin implements AutoCloseable {
 
     /** Consumes the right input. {@code outputFilters} are runtime filters on the join's output. */
     public void buildTable(RowProducer right, List<ColumnFilter> outputFilters) {
+        buildTable(collectRightRows(right, outputFilters));
+    }
+
+    /** Sets the runtime filters of the left input, in place of those of this table's keys. */
+    void setKeyFilters(List<ColumnFilter> filters) {
+        keyFilters = filters;
+    }
+
+    RowBuffer collectRightRows(RowProducer right, List<ColumnFilter> outputFilters) {
         int leftCount = definition.leftTypes.size();
         List<ColumnFilter> filters = definition.dropsUnmatchedLeft()
                 ? ColumnFilter.remapColumns(outputFilters, column -> definition.outputColumns[column] - leftCount)
                 : List.of();
-        RowBuffer rows = RowBuffer.collectRows(right, filters, definition.rightTypes, context);
+        return RowBuffer.collectRows(right, filters, definition.rightTypes, context);
+    }
+
+    void buildTable(RowBuffer rows) {
         if (!JoinTable.tryReserve(reservation, rows.getByteCount(), rows.getRowCount())) {
             if (definition.partitionKeyCount > 0 && depth < MAX_PARTITIONING_DEPTH) {
                 rightPartitions = new SpilledPartitions(definition, true, depth, context);
@@ -106,7 +118,7 @@ public final class HashJoin implements AutoCloseable {
 
     private void probeInMemory(
             JoinTable builtTable, RowProducer left, List<ColumnFilter> filters, Supplier<BatchSink> sinkFactory) {
-        if (builtTable.rows.rowCount() > 0 || !definition.dropsUnmatchedLeft()) {
+        if (builtTable.rows.rowCount() > 0 || !definition.dropsUnmatchedLeft() || definition.isExchanged) {
             TableProbe probe = new TableProbe(definition, builtTable, context);
             left.produceRows(filters, () -> probe.createSink(sinkFactory.get()));
             probe.outputRightRows(sinkFactory);

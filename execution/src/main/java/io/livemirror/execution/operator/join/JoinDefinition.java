@@ -8,6 +8,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.plan.JoinKey;
 import io.livemirror.execution.plan.JoinType;
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNodes;
 import java.util.Comparator;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** A join's plan node, resolved to what the threads of the build and the probe need. Immutable. */
 final class JoinDefinition {
     final JoinType type;
+    /** Whether the other nodes of a stage need this one to run its left input. */
+    final boolean isExchanged;
+
     final List<DataType> leftTypes;
     final List<DataType> rightTypes;
     /** The keys, with those of {@link JoinKey.NullMode#UNKNOWN} last. */
@@ -38,6 +42,7 @@ final class JoinDefinition {
     JoinDefinition(Join node) {
         condition = node.condition();
         type = node.type();
+        isExchanged = node.left() instanceof PlanNode.Exchange;
         leftTypes = PlanNodes.getOutputTypes(node.left());
         rightTypes = PlanNodes.getOutputTypes(node.right());
         keys = node.keys().stream()
@@ -126,7 +131,7 @@ final class JoinDefinition {
                 && (type == JoinType.MARK || type == JoinType.NULL_AWARE_ANTI);
     }
 
-    private static DataType findKeyType(DataType left, DataType right) {
+    static DataType findKeyType(DataType left, DataType right) {
         if (left.equals(right)) {
             return left;
         }

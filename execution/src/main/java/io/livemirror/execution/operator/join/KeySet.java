@@ -38,6 +38,24 @@ public final class KeySet implements ValueFilter {
     private int testedCount;
     private int acceptedCount;
 
+    /** The form of a set. The words of sets with equal layouts can be combined. */
+    public record Layout(long minimum, long maximum, boolean isExact, long wordCount) {
+        public static Layout of(long minimum, long maximum, long keyCount, int maxExactBitsPerKey) {
+            long range = maximum - minimum;
+            boolean isExact = range >= 0
+                    && range < Math.clamp(maxExactBitsPerKey * keyCount, ALWAYS_EXACT_RANGE, MAX_EXACT_RANGE);
+            // An exact bitmap ends with a zero bit, to which all values outside the range are mapped.
+            long bitCount = isExact
+                    ? range + 2
+                    : Long.highestOneBit(Math.max(2L * MIN_BLOOM_BITS_PER_KEY * keyCount, MIN_BLOOM_BITS));
+            return new Layout(minimum, maximum, isExact, Math.ceilDiv(bitCount, Long.SIZE));
+        }
+
+        public KeySet createSet() {
+            return new KeySet(minimum, maximum, isExact, new long[Math.toIntExact(wordCount)]);
+        }
+    }
+
     private KeySet(long minimum, long maximum, boolean isExact, long[] words) {
         this.minimum = minimum;
         this.maximum = maximum;
@@ -48,14 +66,8 @@ public final class KeySet implements ValueFilter {
     /** Returns the set of the first {@code count} of {@code keys}, without those that are {@code excluded}. */
     static KeySet build(long[] keys, boolean @Nullable [] excluded, int count, OperatorContext context) {
         ValueRange bounds = ValueRange.findRange(keys, excluded, count, context);
-        long range = bounds.maximum() - bounds.minimum();
-        boolean isExact = range >= 0
-                && range < Math.clamp((long) MAX_EXACT_BITS_PER_KEY * count, ALWAYS_EXACT_RANGE, MAX_EXACT_RANGE);
-        // An exact bitmap ends with a zero bit, to which all values outside the range are mapped.
-        long bitCount =
-                isExact ? range + 2 : Long.highestOneBit(Math.max(2L * MIN_BLOOM_BITS_PER_KEY * count, MIN_BLOOM_BITS));
-        KeySet set = new KeySet(
-                bounds.minimum(), bounds.maximum(), isExact, new long[(int) Math.ceilDiv(bitCount, Long.SIZE)]);
+        KeySet set = Layout.of(bounds.minimum(), bounds.maximum(), count, MAX_EXACT_BITS_PER_KEY)
+                .createSet();
         boolean isShared = RowRanges.isSplit(count);
         RowRanges.forEachRange(count, context, (start, end) -> set.addKeys(keys, excluded, start, end, isShared));
         return set;
@@ -111,12 +123,12 @@ public final class KeySet implements ValueFilter {
     }
 
     /** Returns the bitmap of an exact set, in which bit {@code i} stands for the minimum plus {@code i}. */
-    long[] getWords() {
+    public long[] getWords() {
         return words;
     }
 
     /** Writes the indexes of the values that may be in the set to {@code selection}, and returns their count. */
-    int selectMembers(long[] values, int count, int[] selection) {
+    public int selectMembers(long[] values, int count, int[] selection) {
         return isExact ? selectByBitmap(values, count, selection) : selectByBloomFilter(values, count, selection);
     }
 
@@ -147,7 +159,8 @@ public final class KeySet implements ValueFilter {
         return selectedCount;
     }
 
-    private void addKeys(long[] keys, boolean @Nullable [] excluded, int start, int end, boolean isShared) {
+    /** Adds the keys from {@code start} to before {@code end}, atomically if the set {@code isShared} between threads. */
+    public void addKeys(long[] keys, boolean @Nullable [] excluded, int start, int end, boolean isShared) {
         // Consecutive keys often share a word, which then takes one atomic operation.
         int pendingIndex = 0;
         long pendingBits = 0;

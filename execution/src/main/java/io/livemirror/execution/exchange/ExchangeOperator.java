@@ -1,0 +1,196 @@
+package io.livemirror.execution.exchange;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.operator.SplittingSink;
+import io.livemirror.execution.operator.StreamingSink;
+import io.livemirror.execution.operator.join.KeySet;
+import io.livemirror.execution.plan.PlanNode.Exchange;
+import io.livemirror.execution.plan.PlanNodes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one input of an {@link Exchange} on one node. Rows that stay go straight to the consumer, and each thread consumes
+ * what other nodes have sent between its own batches.
+ *
+ * @param shardKeys those of {@code keys} whose values are usually on one node already
+ */
+public record ExchangeOperator(
+        List<DataType> types, KeyColumns keys, KeyColumns shardKeys, ExchangePeers peers, OperatorContext context) {
+    private static final int SENT_ROW_COUNT = 4096;
+
+    // Larger key sets would cost more than moving the rows.
+    private static final long MAX_OWNER_BYTES = 64 << 20;
+    private static final int MAX_OWNER_BYTES_PER_KEY = 32;
+
+    public static ExchangeOperator of(Exchange node, ExchangePeers peers, OperatorContext context) {
+        List<DataType> types = PlanNodes.getOutputTypes(node);
+        return new ExchangeOperator(
+                types,
+                KeyColumns.ofInput(types, node.keyColumns()),
+                KeyColumns.ofInput(types, node.shardKeyColumns()),
+                peers,
+                context);
+    }
+
+    /** Outputs all nodes' rows of some of the keys. */
+    public void produceRows(RowProducer input, List<ColumnFilter> filters, Supplier<BatchSink> sinkFactory) {
+        if (shardKeys.columns().isEmpty()) {
+            partitionRows(input, null).produceRows(filters, sinkFactory);
+            return;
+        }
+        RowBuffer rows = RowBuffer.collectRows(input, selectSharedFilters(filters), types, context);
+        SharedKeys owners = tryFindOwners(rows);
+        RowProducer output =
+                owners != null && owners.isDisjoint() ? rows.drainRows() : partitionRows(rows.drainRows(), owners);
+        output.produceRows(List.of(), sinkFactory);
+    }
+
+    /** Shares the shard keys of {@code rows}. Returns null on all nodes if there is no shard key, or it has too many values. */
+    public @Nullable SharedKeys tryFindOwners(RowBuffer rows) {
+        return shardKeys.columns().isEmpty()
+                ? null
+                : SharedKeys.tryShare(rows, shardKeys, MAX_OWNER_BYTES, MAX_OWNER_BYTES_PER_KEY, peers, context);
+    }
+
+    /** Moves each row to the node that {@code owners} names for its shard key, or else to that of its hash. */
+    public RowProducer partitionRows(RowProducer input, @Nullable SharedKeys owners) {
+        return (filters, sinkFactory) ->
+                moveRows(input, filters, sinkFactory, (stream, output) -> new PartitioningSink(owners, stream, output));
+    }
+
+    /** Gives every node all rows. */
+    public RowProducer replicateRows(RowProducer input) {
+        return (filters, sinkFactory) ->
+                moveRows(input, filters, sinkFactory, (stream, output) -> new StreamingSink(output) {
+                    @Override
+                    public void accept(Batch batch) {
+                        context.addCounter("Sent rows", (peers.getNodeCount() - 1L) * batch.rowCount());
+                        stream.sendToAll(batch);
+                        this.output.accept(batch);
+                        stream.receiveArrivedBatches(context, this.output);
+                    }
+                });
+    }
+
+    private void moveRows(
+            RowProducer input,
+            List<ColumnFilter> filters,
+            Supplier<BatchSink> sinkFactory,
+            BiFunction<ExchangeStream, BatchSink, BatchSink> senderFactory) {
+        ExchangeStream stream = peers.openStream();
+        SinkPool pool = new SinkPool(sinkFactory);
+        input.produceRows(selectSharedFilters(filters), () -> senderFactory.apply(stream, pool.get()));
+        stream.receiveRemainingBatches(context, pool);
+        pool.finishSinks(context);
+    }
+
+    /** Above an exchange, a join's key set covers all nodes, and a top-N threshold only this one. */
+    public static List<ColumnFilter> selectSharedFilters(List<ColumnFilter> filters) {
+        return filters.stream()
+                .filter(filter -> filter.values() instanceof KeySet)
+                .toList();
+    }
+
+    private final class PartitioningSink implements BatchSink {
+        private final @Nullable SharedKeys owners;
+        private final ExchangeStream stream;
+        private final BatchSink output;
+        private final int nodeCount = peers.getNodeCount();
+        private final int localIndex = peers.getLocalIndex();
+        private final RowRouter router = new RowRouter(keys, nodeCount);
+        private final BatchBuilder[] buffers = new BatchBuilder[nodeCount];
+        private final int[] offsets = new int[nodeCount + 1];
+        private int[] nodeIndexes = new int[0];
+        private int[] rows = new int[0];
+
+        PartitioningSink(@Nullable SharedKeys owners, ExchangeStream stream, BatchSink output) {
+            this.owners = owners;
+            this.stream = stream;
+            this.output = output;
+            Arrays.setAll(buffers, _ -> new BatchBuilder(types));
+        }
+
+        @Override
+        public void accept(Batch batch) {
+            int rowCount = batch.rowCount();
+            if (rows.length < rowCount) {
+                nodeIndexes = new int[rowCount];
+                rows = new int[rowCount];
+            }
+            if (owners == null) {
+                Arrays.fill(nodeIndexes, 0, rowCount, SharedKeys.NO_OWNER);
+                splitBatch(batch);
+            } else if (owners.findOwners(shardKeys, batch, nodeIndexes, rows)) {
+                splitBatch(batch);
+            } else {
+                output.accept(batch);
+            }
+            stream.receiveArrivedBatches(context, output);
+        }
+
+        @Override
+        public void finish() {
+            for (int node = 0; node < nodeCount; node++) {
+                flushBuffer(node);
+            }
+            output.finish();
+        }
+
+        private void splitBatch(Batch batch) {
+            router.routeByHash(batch, nodeIndexes);
+            sortRowsByNode(batch.rowCount());
+            int start = 0;
+            for (int node = 0; node < nodeCount; start = offsets[node++]) {
+                BatchBuilder buffer = buffers[node];
+                buffer.appendSelected(batch, rows, start, offsets[node] - start);
+                if (buffer.getRetainedBytes() >= 2 * SplittingSink.TARGET_BATCH_BYTES / nodeCount) {
+                    flushBuffer(node);
+                    buffers[node] = new BatchBuilder(types);
+                } else if (buffer.getRowCount() >= (node == localIndex ? Batch.TARGET_ROW_COUNT / 2 : SENT_ROW_COUNT)) {
+                    flushBuffer(node);
+                }
+            }
+        }
+
+        /** Fills {@link #rows}, and leaves the end of each node's range in {@link #offsets}. */
+        private void sortRowsByNode(int rowCount) {
+            Arrays.fill(offsets, 0);
+            for (int row = 0; row < rowCount; row++) {
+                offsets[nodeIndexes[row] + 1]++;
+            }
+            for (int node = 0; node < nodeCount; node++) {
+                offsets[node + 1] += offsets[node];
+            }
+            for (int row = 0; row < rowCount; row++) {
+                rows[offsets[nodeIndexes[row]]++] = row;
+            }
+        }
+
+        private void flushBuffer(int node) {
+            BatchBuilder buffer = buffers[node];
+            if (buffer.getRowCount() == 0) {
+                return;
+            }
+            if (node == localIndex) {
+                output.accept(buffer.build());
+            } else {
+                context.addCounter("Sent rows", buffer.getRowCount());
+                stream.sendBatch(node, buffer.build());
+            }
+            buffer.clear();
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.livemirror.execution.exchange;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The nodes that run one fragment together. All of them open the same streams in the same order. */
+public interface ExchangePeers {
+    int getNodeCount();
+
+    /** Returns the index of this node, from 0. */
+    int getLocalIndex();
+
+    ExchangeStream openStream();
+
+    /** Sends {@code values} to the other nodes, and returns those of all nodes in no particular order. */
+    default List<long[]> shareValues(long... values) {
+        ExchangeStream stream = openStream();
+        stream.sendToAll(new Batch(new ColumnVector[] {new LongVector(values, null)}, values.length));
+        stream.finishSending();
+        List<long[]> results = new ArrayList<>(List.of(values));
+        while (stream.waitForBatches() > 0) {
+            stream.tryReceiveBatch(batch -> results.add(((LongVector) batch.columns()[0]).values()));
+        }
+        return results;
+    }
+}

@@ -1,0 +1,92 @@
+package io.livemirror.execution.executor;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.join.KeySet;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Broadcast;
+import io.livemirror.execution.plan.PlanNode.CteScan;
+import io.livemirror.execution.plan.PlanNode.Exchange;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNode.Join;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanRewriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link Gather} on the gateway. If its only need for an {@link Exchange} is a grouping that may be small, the nodes
+ * first run just the partial aggregate and the gateway runs the rest. The whole fragment runs if that exceeds its {@link
+ * GroupLimit}.
+ */
+record FragmentDispatch(Gather gather, GatewayServices gateway) {
+    private static final int SLOT_COUNT = 4096;
+
+    /** The identity hashes of cached plans' gathers that exceeded their limit. A collision only costs time. */
+    private static final AtomicIntegerArray LARGE_GATHERS = new AtomicIntegerArray(SLOT_COUNT);
+
+    void executeGather(NodeRun run) {
+        int hash = System.identityHashCode(gather);
+        if (findOptionalExchange(gather.input()) != null && LARGE_GATHERS.get(hash % SLOT_COUNT) != hash) {
+            try {
+                run.executor()
+                        .withDispatch(this)
+                        .createProducer(gather.input(), run.scope())
+                        .produceRows(run.filters(), run.sinks());
+                return;
+            } catch (LivemirrorException e) {
+                // The final aggregate has output nothing yet.
+                if (!GroupLimit.isExceeded(e)) {
+                    throw e;
+                }
+                LARGE_GATHERS.set(hash % SLOT_COUNT, hash);
+            }
+        }
+        runFragment(gather.input(), 0, run);
+    }
+
+    /** Runs {@code root}, which is the gather's input or a descendant through first inputs, beside the data. */
+    void runFragment(PlanNode root, long maxGroupCount, NodeRun run) {
+        List<PlanNode> broadcastInputs = new ArrayList<>();
+        PlanNode plan = cutFragment(root, broadcastInputs, run);
+        Map<Integer, RowBuffer> broadcasts = Collections.synchronizedMap(new TreeMap<>());
+        // Each input waits for at least one round trip to the other nodes.
+        run.context()
+                .runInParallel(
+                        broadcastInputs.size(),
+                        index -> broadcasts.put(-1 - index, run.collectRows(broadcastInputs.get(index), run.scope())));
+
+        // A top-N threshold changes while its input runs, so only the key sets of joins can be sent.
+        List<ColumnFilter> filters = run.filters().stream()
+                .filter(filter -> filter.values() instanceof KeySet keys && keys.isWorthSending())
+                .toList();
+        gateway.runFragment(
+                gather, new Fragment(plan, broadcasts, filters, maxGroupCount, null), run.context(), run.sinks());
+    }
+
+    /** Returns the exchange whose input the gateway may gather instead, or null. */
+    static @Nullable Exchange findOptionalExchange(PlanNode node) {
+        List<PlanNode> inputs = PlanNodes.getInputs(node);
+        if (node instanceof Exchange exchange && !PlanNodes.hasExchange(exchange.input())) {
+            return exchange.maxGatheredGroupCount() > 0 ? exchange : null;
+        }
+        return inputs.size() == 1 || (node instanceof Join join && join.right() instanceof Broadcast)
+                ? findOptionalExchange(inputs.getFirst())
+                : null;
+    }
+
+    private static PlanNode cutFragment(PlanNode node, List<PlanNode> broadcastInputs, NodeRun run) {
+        if (node instanceof Broadcast broadcast) {
+            broadcastInputs.add(broadcast.input());
+            return new CteScan(-broadcastInputs.size(), PlanNodes.getOutputTypes(broadcast));
+        }
+        return new PlanRewriter(input -> cutFragment(input, broadcastInputs, run), run.scope()::bindExpression)
+                .rewriteNode(node);
+    }
+}

@@ -1,0 +1,84 @@
+package io.livemirror.execution.executor;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.KeyHashes;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.StreamingSink;
+import io.livemirror.execution.plan.PlanNode.Aggregate;
+import io.livemirror.execution.plan.PlanNodes;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Ends a partial aggregate early if it has too many groups for the gateway. It samples the keys. Thread-safe. */
+final class GroupLimit {
+    private static final String MESSAGE = "a fragment has too many groups for its gateway";
+
+    /** Each thread samples one of this many batches. */
+    private static final int SAMPLING_INTERVAL = 8;
+
+    private static final int HASH_BITS = 20;
+
+    /** Keys that are still few after this many times the limit in sampled rows are not sampled any more. */
+    private static final int MAX_SAMPLE_RATIO = 8;
+
+    /** A partial aggregate may output a group several times. */
+    private static final int MAX_OUTPUT_RATIO = 2;
+
+    private final KeyColumns keys;
+    private final long maxGroupCount;
+    private final BitSet seenHashes = new BitSet();
+    private final AtomicLong sampledRowCount = new AtomicLong();
+    private final AtomicLong outputRowCount = new AtomicLong();
+    private int seenCount;
+
+    GroupLimit(Aggregate aggregate, long maxGroupCount) {
+        keys = KeyColumns.ofInput(PlanNodes.getOutputTypes(aggregate.input()), aggregate.groupColumns());
+        this.maxGroupCount = maxGroupCount;
+    }
+
+    /** Returns whether {@code error}, which may be from another node, reports this limit. */
+    static boolean isExceeded(LivemirrorException error) {
+        return error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && MESSAGE.equals(error.getMessage());
+    }
+
+    BatchSink sampleInput(BatchSink sink) {
+        return new StreamingSink(sink) {
+            private int batchCount;
+
+            @Override
+            public void accept(Batch batch) {
+                if (++batchCount % SAMPLING_INTERVAL == 0 && sampledRowCount.get() < MAX_SAMPLE_RATIO * maxGroupCount) {
+                    long[] hashes = new long[batch.rowCount()];
+                    KeyHashes.hashRows(keys.computeKeys(batch), hashes.length, hashes);
+                    sampledRowCount.addAndGet(hashes.length);
+                    checkGroupCount(addHashes(hashes));
+                }
+                output.accept(batch);
+            }
+        };
+    }
+
+    /** Covers the groups that the sample missed, and those that come from the aggregate cache. */
+    Batch countOutput(Batch batch) {
+        checkGroupCount(outputRowCount.addAndGet(batch.rowCount()) / MAX_OUTPUT_RATIO);
+        return batch;
+    }
+
+    private synchronized int addHashes(long[] hashes) {
+        for (long hash : hashes) {
+            int bit = (int) (hash >>> (Long.SIZE - HASH_BITS));
+            seenCount += seenHashes.get(bit) ? 0 : 1;
+            seenHashes.set(bit);
+        }
+        return seenCount;
+    }
+
+    private void checkGroupCount(long groupCount) {
+        if (groupCount > maxGroupCount) {
+            throw new LivemirrorException(SqlState.PROGRAM_LIMIT_EXCEEDED, MESSAGE);
+        }
+    }
+}
