@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** This node's member of one source's group: it connects the log to ingest, replay and reports, on the log thread. */
 final class SourceReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceReplica.class);
+    private static final String CORRUPTION_PREFIX = "corrupt object: ";
     private static final long RESTORE_RETRY_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
     private static final long REPAIR_RETRY_MICROS = TimeUnit.SECONDS.toMicros(5);
@@ -58,6 +59,7 @@ final class SourceReplica {
     private @Nullable ReplaySession session;
     private @Nullable SourceStore publishedStore;
     private @Nullable String replayError;
+    private boolean isReplayErrorCorruption;
     private boolean isUpToDate;
     private long nextRepairMicros = Long.MIN_VALUE;
     private long nextRestoreMicros = Long.MIN_VALUE;
@@ -277,8 +279,9 @@ final class SourceReplica {
     }
 
     private void recordFailure(Exception failure) {
-        String message = failure instanceof LivemirrorException error && error.isCorruption()
-                ? ReplicaReport.CORRUPTION_PREFIX + error.getMessage()
+        isReplayErrorCorruption = failure instanceof LivemirrorException error && error.isCorruption();
+        String message = isReplayErrorCorruption
+                ? CORRUPTION_PREFIX + failure.getMessage()
                 : "replay on node %d failed and will restore a checkpoint: %s".formatted(node.getNodeId(), failure);
         if (!message.equals(replayError)) {
             LOGGER.warn("Cannot replay sourceId={}", definition.id(), failure);
@@ -317,8 +320,10 @@ final class SourceReplica {
         SourceState state = session != null && publishedStore != null ? session.getAppliedState() : null;
         String error = ingest.getError();
         String corruption = session == null ? null : session.findCorruption();
+        boolean isCorruptionError =
+                error == null && (corruption != null || (replayError != null && isReplayErrorCorruption));
         if (error == null && corruption != null) {
-            error = ReplicaReport.CORRUPTION_PREFIX + corruption;
+            error = CORRUPTION_PREFIX + corruption;
         } else if (error == null) {
             error = session == null || replayError != null ? replayError : session.getCheckpointError();
         }
@@ -333,7 +338,8 @@ final class SourceReplica {
                 committed.getState().catalogVersion(),
                 ingest.hasSender(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
-                error == null ? recovery.findError() : error);
+                error == null ? recovery.findError() : error,
+                isCorruptionError);
     }
 
     private static TargetMembership createTarget(Placement placement) {

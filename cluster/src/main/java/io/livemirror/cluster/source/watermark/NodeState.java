@@ -24,6 +24,7 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
     private static final int SERVING = 1;
     private static final int FINISHED = 2;
     private static final int HAS_SENDER = 4;
+    private static final int CORRUPTION_ERROR = 8;
 
     byte[] encode() {
         ByteBuffer target = ByteBuffer.allocate((1 + replicas.size()) * MAX_ENTRY_BYTES);
@@ -32,7 +33,8 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
         for (ReplicaReport replica : replicas) {
             int flags = (replica.serving() ? SERVING : 0)
                     | (replica.finished() ? FINISHED : 0)
-                    | (replica.hasSender() ? HAS_SENDER : 0);
+                    | (replica.hasSender() ? HAS_SENDER : 0)
+                    | (replica.isCorruptionError() ? CORRUPTION_ERROR : 0);
             putNumbers(target, flags, replica.sourceId(), replica.leaderNodeId());
             if (replica.serving()) {
                 SourceProgress progress = replica.progress();
@@ -74,7 +76,8 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
                     getNumber(source),
                     (flags & HAS_SENDER) != 0,
                     getNumber(source),
-                    errorsBySourceId.get(sourceId)));
+                    errorsBySourceId.get(sourceId),
+                    (flags & CORRUPTION_ERROR) != 0));
         }
         return state;
     }

@@ -21,9 +21,8 @@ public record ReplicaReport(
         long catalogVersion,
         boolean hasSender,
         long anomalyCount,
-        @Nullable String error) {
-    /** Starts an {@code error} that a corrupt object causes. */
-    public static final String CORRUPTION_PREFIX = "corrupt object: ";
+        @Nullable String error,
+        boolean isCorruptionError) {
 
     /**
      * Returns whether subscribers need this report at once. What a serving replica has saved can wait for the report
@@ -42,7 +41,8 @@ public record ReplicaReport(
                         catalogVersion,
                         hasSender,
                         anomalyCount,
-                        error));
+                        error,
+                        isCorruptionError));
     }
 
     /** Returns the highest timestamp that can be pinned. */

@@ -72,8 +72,8 @@ final class SourceReports {
         return reports.values().stream().anyMatch(ReplicaReport::serving)
                 ? Optional.empty()
                 : reports.values().stream()
+                        .filter(ReplicaReport::isCorruptionError)
                         .flatMap(report -> Stream.ofNullable(report.error()))
-                        .filter(error -> error.startsWith(ReplicaReport.CORRUPTION_PREFIX))
                         .findFirst();
     }
 
