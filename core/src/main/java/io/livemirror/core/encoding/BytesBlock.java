@@ -159,11 +159,16 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
         return NullBitmaps.computeByteSize(rowCount, statistics) + rowIndex * width;
     }
 
-    long getSuffixPosition(int rowIndex) {
+    /** Needs only the bytes of {@code data} before the first suffix. */
+    public long getSuffixPosition(int rowIndex) {
         return getPrefixOffset() + prefixLength + getSuffixStart(rowIndex);
     }
 
     private long getPrefixOffset() {
+        return computePrefixOffset(rowCount, width, statistics);
+    }
+
+    public static long computePrefixOffset(int rowCount, int width, ColumnStatistics statistics) {
         return NullBitmaps.computeByteSize(rowCount, statistics) + (long) (rowCount + 1) * width;
     }
 

@@ -98,9 +98,14 @@ public interface EncodedColumn {
             while (runEnd < to && rowIndexes[runEnd] >>> BLOCK_SHIFT == blockIndex) {
                 runEnd++;
             }
-            getBlock(blockIndex).gather(rowIndexes, runStart, runEnd, target);
+            gatherInBlock(rowIndexes, runStart, runEnd, target);
             runStart = runEnd;
         }
+    }
+
+    /** Like {@link #gather}, for at least one row, all of one block. */
+    default void gatherInBlock(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        getBlock(rowIndexes[from] >>> BLOCK_SHIFT).gather(rowIndexes, from, to, target);
     }
 
     /** Appends {@code count} consecutive rows to {@code target}. */

@@ -59,7 +59,11 @@ final class FileColumn {
         return EncodedColumn.countBlocks(rowCount);
     }
 
-    /** Returns a table with a slot for each block, and a last one for the directory. */
+    int getChecksumSlot() {
+        return getBlockCount() + 1;
+    }
+
+    /** Returns a table with a slot for each block, then one for the directory, and one for {@link ValueReader}. */
     BufferTable getBuffers() {
         BufferTable table = buffers.get();
         return table != null ? table : createBuffers();
@@ -68,7 +72,7 @@ final class FileColumn {
     private synchronized BufferTable createBuffers() {
         BufferTable table = buffers.get();
         if (table == null) {
-            table = new BufferTable(getBlockCount() + 1);
+            table = new BufferTable(getChecksumSlot() + 1);
             buffers = new WeakReference<>(table);
         }
         return table;

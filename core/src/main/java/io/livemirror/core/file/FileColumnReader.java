@@ -4,14 +4,17 @@ import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
 import io.livemirror.core.encoding.BlockHeader;
+import io.livemirror.core.encoding.BytesBlock;
 import io.livemirror.core.encoding.ColumnBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,6 +34,8 @@ public final class FileColumnReader implements EncodedColumn {
     private static final int ADMISSION_INTERVAL = 16;
     /** After this many consecutive blocks, a reader that has waited for I/O loads the rest of its column in the background. */
     private static final int READ_AHEAD_BLOCK_COUNT = 3;
+
+    private static final int[] FIRST_ROW_INDEX = {0};
 
     private final FileColumn column;
     private final BufferPool pool;
@@ -102,7 +107,7 @@ public final class FileColumnReader implements EncodedColumn {
                         .max()
                         .orElse(0);
         for (int blockIndex = 0; blockIndex < column.getBlockCount(); blockIndex++) {
-            BlockHeader header = FileFormat.readBlockHeader(getDirectory(), blockIndex, BLOCK_ROW_COUNT);
+            BlockHeader header = readHeader(blockIndex);
             if (header.encoding() == BlockHeader.Encoding.BYTES) {
                 maxLength = Math.max(
                         maxLength,
@@ -114,8 +119,64 @@ public final class FileColumnReader implements EncodedColumn {
 
     @Override
     public boolean canRetainBlocks() {
-        return column.dictionaryExtent.offset() - column.startOffset
-                <= (long) MAX_RETAINED_BLOCK_BYTES * column.getBlockCount();
+        long blockBytes = (column.dictionaryExtent.offset() - column.startOffset) / Math.max(1, column.getBlockCount());
+        return blockBytes < ValueReader.COST_BYTES || (blockBytes <= MAX_RETAINED_BLOCK_BYTES && !mayReadValues());
+    }
+
+    @Override
+    public int getByteLength(int rowIndex) {
+        ColumnBlock value = tryReadValue(rowIndex, 1);
+        return value == null ? EncodedColumn.super.getByteLength(rowIndex) : value.getByteLength(0);
+    }
+
+    @Override
+    public boolean equalsValue(int rowIndex, ColumnVector probe, int probeIndex) {
+        ColumnBlock value = tryReadValue(rowIndex, 1);
+        return value == null
+                ? EncodedColumn.super.equalsValue(rowIndex, probe, probeIndex)
+                : value.equalsValue(0, probe, probeIndex);
+    }
+
+    @Override
+    public void gatherInBlock(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        for (int index = from; index < to; index++) {
+            ColumnBlock value = tryReadValue(rowIndexes[index], to - from);
+            if (value == null) {
+                EncodedColumn.super.gatherInBlock(rowIndexes, index, to, target);
+                return;
+            }
+            value.gather(FIRST_ROW_INDEX, 0, 1, target);
+        }
+    }
+
+    private boolean mayReadValues() {
+        return pool.isEvicting(BufferPool.Region.COLUMNS) || !isAbsent(column.getChecksumSlot());
+    }
+
+    /** Returns a block with only one row, or null if the caller, which needs {@code valueCount} values of it, should use the whole block. */
+    private @Nullable ColumnBlock tryReadValue(int rowIndex, int valueCount) {
+        int blockIndex = rowIndex >>> BLOCK_SHIFT;
+        if (column.type.getPhysicalType() == PhysicalType.LONG
+                || !isAbsent(blockIndex)
+                || !mayReadValues()
+                || IoClass.getCurrent() == IoClass.MAINTENANCE) {
+            return null;
+        }
+        Extent extent = getExtent(blockIndex);
+        if (extent.size() < (long) ValueReader.COST_BYTES * valueCount) {
+            return null;
+        }
+        ValueReader values = new ValueReader(column, getBuffers(), pool);
+        ColumnBlock value = values.tryReadValue(blockIndex, extent, readHeader(blockIndex), rowIndex & BLOCK_MASK);
+        if (value == null) {
+            values.recordChecksums(blockIndex, extent, ((BytesBlock) getBlock(blockIndex)).data());
+        }
+        return value;
+    }
+
+    private BlockHeader readHeader(int blockIndex) {
+        return FileFormat.readBlockHeader(
+                getDirectory(), blockIndex, Math.min(BLOCK_ROW_COUNT, column.rowCount - (blockIndex << BLOCK_SHIFT)));
     }
 
     @Override
@@ -170,8 +231,7 @@ public final class FileColumnReader implements EncodedColumn {
     private ColumnBlock pinBlock(int blockIndex) {
         MemorySegment entries = getDirectory();
         Extent extent = FileFormat.readBlockExtent(entries, blockIndex);
-        BlockHeader header = FileFormat.readBlockHeader(
-                entries, blockIndex, Math.min(BLOCK_ROW_COUNT, column.rowCount - (blockIndex << BLOCK_SHIFT)));
+        BlockHeader header = readHeader(blockIndex);
         if (blockIndex != lastIndex) {
             readBlockCount++;
             sequentialBlockCount = blockIndex == lastIndex + 1 ? sequentialBlockCount + 1 : 0;
@@ -268,14 +328,17 @@ public final class FileColumnReader implements EncodedColumn {
         }
     }
 
-    /** Starts reading a block. */
-    public void requestBlock(int blockIndex) {
+    /** Starts reading a value. A caller makes two rounds of these calls, of which the second {@code isRepeated}. */
+    public void requestValue(int rowIndex, boolean isRepeated) {
+        int blockIndex = rowIndex >>> BLOCK_SHIFT;
         if (isAbsent(blockIndex)) {
-            column.file
-                    .file()
-                    .requestRange(
-                            getExtent(blockIndex).offset(),
-                            getExtent(blockIndex).getEndOffset());
+            Extent extent = getExtent(blockIndex);
+            ValueReader values = new ValueReader(column, getBuffers(), pool);
+            if (values.hasChecksums(blockIndex, extent)) {
+                values.requestValue(blockIndex, extent, readHeader(blockIndex), rowIndex & BLOCK_MASK, isRepeated);
+            } else if (!isRepeated) {
+                column.file.file().requestRange(extent.offset(), extent.getEndOffset());
+            }
         }
     }
 

@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.encoding.AppendableColumn;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.RandomColumn;
+import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.BytesVector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -21,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +107,49 @@ class DataFileTest {
         assertThatThrownBy(() -> readColumns(file))
                 .isInstanceOf(UnreadableFileException.class)
                 .hasMessageContaining("block 0 of column 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12, 150})
+    void singleValuesOfAColumnLargerThanThePoolAreExactAndVerified(int lengthRange) throws IOException {
+        Random random = new Random(lengthRange);
+        Object[] values = new Object[25_000];
+        Arrays.setAll(values, _ -> {
+            byte[] value = new byte[16 + random.nextInt(lengthRange + 1)];
+            random.nextBytes(value);
+            Arrays.fill(value, 0, lengthRange % 7, (byte) 1);
+            return lengthRange > 0 && random.nextInt(10) == 0 ? null : value;
+        });
+        AppendableColumn source = new AppendableColumn(DataType.BYTEA, Arena.ofAuto());
+        Arrays.stream(values)
+                .forEach(value -> source.appendBytes(value == null ? null : MemorySegment.ofArray((byte[]) value)));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        DataFileWriter writer = new DataFileWriter(output, values.length);
+        writer.writeColumn(
+                1,
+                DataType.BYTEA,
+                List.of(new ColumnSlice(
+                        source, IntStream.range(0, values.length).toArray(), values.length)));
+        writer.finish();
+        byte[] content = output.toByteArray();
+        BufferPool pool = new BufferPool(0, () -> 0);
+        EncodedColumn column = openFile(content).openColumn(1, pool);
+        IntConsumer check = rowIndex -> {
+            VectorBuffer buffer = new VectorBuffer(DataType.BYTEA);
+            column.gather(new int[] {rowIndex}, 0, 1, buffer);
+            column.releaseBlocks();
+            assertThat(buffer.toVector().isNull(0) ? null : ((BytesVector) buffer.toVector()).copyValue(0))
+                    .isEqualTo(values[rowIndex]);
+        };
+
+        random.ints(500, 0, values.length).forEach(check);
+        long loadedBytes = pool.getLoadedBytes();
+        IntStream.range(0, values.length).forEach(check);
+        assertThat(pool.getLoadedBytes() - loadedBytes).isLessThan(content.length / 10);
+
+        Arrays.fill(content, 0, content.length - 2_000, (byte) 0);
+        assertThatThrownBy(() -> IntStream.range(0, values.length).forEach(check))
+                .isInstanceOf(UnreadableFileException.class);
     }
 
     @Test

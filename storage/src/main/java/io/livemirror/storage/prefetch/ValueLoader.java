@@ -1,38 +1,40 @@
 package io.livemirror.storage.prefetch;
 
-import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 
-/** Reads the blocks of single values of data files in two parallel rounds: the columns' directories, then the blocks. */
+/** Reads single values of data files in parallel rounds: the columns' directories, the blocks or their offsets, and the values. */
 final class ValueLoader implements AutoCloseable {
     private final Map<RowGroup, RowReader> readers = new HashMap<>();
-    private final Set<Block> blocks = new LinkedHashSet<>();
+    private final List<Value> values = new ArrayList<>();
 
-    private record Block(FileColumnReader column, int index) {}
+    private record Value(FileColumnReader column, int rowIndex) {}
 
     /** The caller must hold a pin on {@code group}. */
     void addValue(RowGroup group, int columnId, int rowIndex) {
         if (readers.computeIfAbsent(group, RowGroup::openData).findColumn(columnId)
                 instanceof FileColumnReader column) {
-            blocks.add(new Block(column, rowIndex >>> EncodedColumn.BLOCK_SHIFT));
+            values.add(new Value(column, rowIndex));
         }
     }
 
     void loadValues() {
-        blocks.forEach(block -> block.column.requestMetadata());
-        for (Block block : blocks) {
-            block.column.requestBlock(block.index);
-            block.column.releaseBlocks();
-        }
-        for (Block block : blocks) {
-            block.column.getBlock(block.index);
-            block.column.releaseBlocks();
+        runRound(value -> value.column.requestMetadata());
+        runRound(value -> value.column.requestValue(value.rowIndex, false));
+        runRound(value -> value.column.requestValue(value.rowIndex, true));
+        runRound(value -> value.column.getByteLength(value.rowIndex));
+    }
+
+    private void runRound(Consumer<Value> step) {
+        for (Value value : values) {
+            step.accept(value);
+            value.column.releaseBlocks();
         }
     }
 
