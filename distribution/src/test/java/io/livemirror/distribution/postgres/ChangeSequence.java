@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /** One seed's DDL and DML, in a schema of its own. All shards run the same migrations, each at its own pace. */
 final class ChangeSequence {
@@ -80,6 +81,12 @@ final class ChangeSequence {
 
     boolean hasObservedRename(String oldName, String newName) {
         return observedRenames.contains(List.of(oldName, newName));
+    }
+
+    /** Returns whether the shard has run the script that introduces {@code name}. */
+    boolean hasIntroduced(int shardIndex, String name) {
+        return scripts.subList(0, nextScriptIndexes[shardIndex]).stream()
+                .anyMatch(Pattern.compile("\\b" + name + "\\b").asPredicate());
     }
 
     private String takeScript(int shardIndex) {

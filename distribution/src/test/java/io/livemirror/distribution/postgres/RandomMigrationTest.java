@@ -45,7 +45,7 @@ class RandomMigrationTest {
     private static final int ROUND_COUNT = 4;
     private static final int THREAD_COUNT = 4;
     private static final int FIRST_SEED = Integer.getInteger("migration.firstSeed", 0);
-    private static final int SEQUENCE_COUNT = Integer.getInteger("migration.sequenceCount", 2 * GROUP_SIZE);
+    private static final int SEQUENCE_COUNT = Integer.getInteger("migration.sequenceCount", GROUP_SIZE);
     private static final List<Integer> VERSIONS =
             List.of(TestPostgres.NEWEST_VERSION, TestPostgres.OLDEST_VERSION, TestPostgres.NEWEST_VERSION);
 

@@ -19,8 +19,7 @@ import java.util.stream.Collectors;
 
 /** Requires that each mirrored table of a sequence equals its shards, is loading, or fails with a remedy that works. */
 final class SequenceChecker {
-    private static final Duration LOAD_TIMEOUT =
-            Duration.ofSeconds(Integer.getInteger("migration.loadTimeoutSeconds", 120));
+    private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(2);
     private static final long RETRY_MILLIS = 500;
     /** These objects later get the name of another. */
     private static final Set<String> TEMPORARY_NAMES = Set.of("backfill_0", "copy_0");
@@ -170,7 +169,7 @@ final class SequenceChecker {
         for (String table : listVersions(tables.keySet(), name)) {
             List<String> queries = List.of("SELECT 'shard_" + shardIndex + "'");
             for (Map.Entry<String, String> column : columns.entrySet()) {
-                List<String> items = listItems(name, tables.get(table), column.getKey(), column.getValue());
+                List<String> items = listItems(shardIndex, name, tables.get(table), column.getKey(), column.getValue());
                 queries = queries.stream()
                         .flatMap(query -> items.stream().map(item -> query + ", " + item))
                         .toList();
@@ -183,14 +182,15 @@ final class SequenceChecker {
                                 .toList());
             }
         }
-        if (looksNew("", tables.keySet(), name)) {
+        if (looksNew(shardIndex, "", tables.keySet(), name)) {
             candidates.add(List.of());
         }
         return candidates;
     }
 
     /** A shard that lacks a column shows its default, and one with a narrower type shows the converted values. */
-    private List<String> listItems(String table, Map<String, String> shardColumns, String column, String type)
+    private List<String> listItems(
+            int shardIndex, String table, Map<String, String> shardColumns, String column, String type)
             throws SQLException {
         List<String> versions = listVersions(shardColumns.keySet(), column);
         List<String> items = new ArrayList<>();
@@ -201,7 +201,7 @@ final class SequenceChecker {
                     && !conversion.contains("[]");
             items.add(isWidened ? version + "::" + type : version);
         }
-        if (looksNew(removeVersion(table), shardColumns.keySet(), column)) {
+        if (looksNew(shardIndex, removeVersion(table), shardColumns.keySet(), column)) {
             String expression = Sql.queryRows(
                             mirror,
                             "SELECT column_default FROM information_schema.columns WHERE (table_schema, table_name, column_name) = ('%s', '%s', '%s') UNION ALL SELECT NULL ORDER BY 1"
@@ -217,9 +217,10 @@ final class SequenceChecker {
     }
 
     /** Returns whether a shard with {@code names} may lack the object: the mirror cannot trace a name that it never saw. */
-    private boolean looksNew(String scope, Set<String> names, String name) {
+    private boolean looksNew(int shardIndex, String scope, Set<String> names, String name) {
         return !names.contains(name)
                 && (sequence.generator.isRecreated(name)
+                        || sequence.hasIntroduced(shardIndex, name)
                         || names.stream().noneMatch(other -> sequence.hasObservedRename(scope + other, scope + name)));
     }
 

@@ -61,7 +61,7 @@ final class FollowedTables {
     private boolean hasUnwrittenState;
     private long revision;
     private long heartbeatRevision;
-    private long heartbeatMicros;
+    private volatile long heartbeatMicros;
     private long streamLsn;
     private long transactionMicros;
     private long latestMicros;

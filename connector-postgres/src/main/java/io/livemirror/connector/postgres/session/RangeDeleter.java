@@ -49,7 +49,8 @@ final class RangeDeleter {
                             "WHERE " + job.removed.condition(),
                             job.removed.fromMicros(),
                             (types, batch) -> {
-                                tables.log.waitForLoadCapacity();
+                                // Keys are small in the log but slow to replay, so the pace is that of replay.
+ context.mirror().readRows(schema, context.sourceName(), "1", "LIMIT 1", tables.getHeartbeatMicros() + 1, (_, _) -> {});
                                 runIfPending(
                                         job,
                                         () -> MirrorReader.convertRows(
