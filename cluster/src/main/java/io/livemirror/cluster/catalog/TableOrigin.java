@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param validFromMicros by source id, the oldest snapshot at which its rows agree with its binding, or {@link #UNSEEN}
  * @param awaitedSourceIds the sources that have not run the migration which gave another source this table
  * @param formerNames the names that a source's table had before a rename
+ * @param formerColumnIds by the name that a source's column had before a rename, the column that it fills since
  * @param excludedColumnNames the sources' names of the columns that an operator has dropped
  * @param sourceColumnNames by column id, the name on the sources, which an operator's rename does not change
  * @param createdStaged whether a staged source created the table
@@ -27,6 +28,7 @@ public record TableOrigin(
         Map<Integer, Long> validFromMicros,
         Set<Integer> awaitedSourceIds,
         Set<String> formerNames,
+        Map<String, Integer> formerColumnIds,
         Set<String> excludedColumnNames,
         Map<Integer, String> sourceColumnNames,
         boolean createdStaged,
@@ -35,7 +37,7 @@ public record TableOrigin(
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY =
-            new TableOrigin(List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), false, List.of());
+            new TableOrigin(List.of(), Map.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of());
 
     /** The sources that have one binding. */
     public record Group(TableBinding binding, Set<Integer> sourceIds) {}
@@ -46,6 +48,7 @@ public record TableOrigin(
         public final Map<Integer, Long> validFromMicros;
         public final Set<Integer> awaitedSourceIds;
         public final Set<String> formerNames;
+        public final Map<String, Integer> formerColumnIds;
         public final Set<String> excludedColumnNames;
         public final Map<Integer, String> sourceColumnNames;
         public final List<RowMask> masks;
@@ -57,6 +60,7 @@ public record TableOrigin(
             validFromMicros = new HashMap<>(origin.validFromMicros);
             awaitedSourceIds = new HashSet<>(origin.awaitedSourceIds);
             formerNames = new HashSet<>(origin.formerNames);
+            formerColumnIds = new HashMap<>(origin.formerColumnIds);
             excludedColumnNames = new HashSet<>(origin.excludedColumnNames);
             sourceColumnNames = new HashMap<>(origin.sourceColumnNames);
             createdStaged = origin.createdStaged;
@@ -91,6 +95,7 @@ public record TableOrigin(
                     Map.copyOf(validFromMicros),
                     Set.copyOf(awaitedSourceIds),
                     Set.copyOf(formerNames),
+                    Map.copyOf(formerColumnIds),
                     Set.copyOf(excludedColumnNames),
                     Map.copyOf(sourceColumnNames),
                     createdStaged,

@@ -221,7 +221,7 @@ final class MigrationGenerator {
         if (random.nextInt(3) == 0) {
             return List.of(
                     "CREATE TABLE %s (LIKE %s INCLUDING ALL)".formatted(member, table),
-                    "INSERT INTO %s (id, day) SELECT generate_series(1, %d), %s"
+                    "INSERT INTO %s (id, day) SELECT generate_series(1, %d), %s ON CONFLICT DO NOTHING"
                             .formatted(member, random.nextInt(3), getNumber(member)),
                     formatAttachment(member));
         }

@@ -201,7 +201,9 @@ final class SequenceChecker {
                     && !conversion.contains("[]");
             items.add(isWidened ? version + "::" + type : version);
         }
-        if (looksNew(shardIndex, removeVersion(table), shardColumns.keySet(), column)) {
+        // The columns of a table that replaced another have no history.
+        if (looksNew(shardIndex, removeVersion(table), shardColumns.keySet(), column)
+                || (sequence.generator.isRecreated(table) && !shardColumns.containsKey(column))) {
             String expression = Sql.queryRows(
                             mirror,
                             "SELECT column_default FROM information_schema.columns WHERE (table_schema, table_name, column_name) = ('%s', '%s', '%s') UNION ALL SELECT NULL ORDER BY 1"
@@ -234,7 +236,9 @@ final class SequenceChecker {
         return names.contains(name)
                 ? List.of(name)
                 : names.stream()
-                        .filter(other -> other.startsWith(prefix) || TEMPORARY_NAMES.contains(other))
+                        .filter(other -> other.startsWith(prefix)
+                                || TEMPORARY_NAMES.contains(other)
+                                || TEMPORARY_NAMES.contains(name))
                         .toList();
     }
 

@@ -51,7 +51,7 @@ final class ColumnMatcher {
         listUnmatched().forEach(column -> claimColumn(column, getPreviousId(column)));
         table.columns().forEach(this::followFormerName);
         listUnmatched().forEach(this::addColumn);
-        table.columns().forEach(this::hideUntilRenamed);
+        table.columns().forEach(this::recordRename);
         return columnIds;
     }
 
@@ -153,9 +153,12 @@ final class ColumnMatcher {
     }
 
     /** A shard that has not renamed the column yet has its values, but in another mirrored column. */
-    private void hideUntilRenamed(PublishedColumn column) {
+    private void recordRename(PublishedColumn column) {
         int previousId = getPreviousId(column);
         int columnId = columnIds.getOrDefault(column.number(), 0);
+        if (!getPreviousName(column).equals(column.name())) {
+            mirrored.origin.formerColumnIds.put(getPreviousName(column), columnId);
+        }
         if (previousId != 0 && previousId != columnId) {
             mirrored.origin.bindings.replaceAll((_, binding) -> {
                 TableBinding.Column old = binding.findColumn(previousId);

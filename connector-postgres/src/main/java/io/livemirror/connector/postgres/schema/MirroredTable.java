@@ -95,7 +95,7 @@ final class MirroredTable {
 
     /** Returns the column that last had {@code name} before a rename, or 0. */
     int findFormerColumnId(String name) {
-        return definition.formerColumnIds().getOrDefault(name, 0);
+        return origin.formerColumnIds.getOrDefault(name, 0);
     }
 
     /** Returns the column that tells the rows of the table's children apart, or 0. */
@@ -152,6 +152,7 @@ final class MirroredTable {
                         && definition.shardKeyColumnIds().contains(column.id()))) {
             editor.setShardKey(List.of());
         }
+        origin.formerColumnIds.values().removeIf(columnId -> findColumn(columnId) == null);
         origin.sourceColumnNames.keySet().removeIf(columnId -> findColumn(columnId) == null);
         Set<Integer> columnIds =
                 editor.getColumns().stream().map(ColumnSchema::id).collect(Collectors.toSet());

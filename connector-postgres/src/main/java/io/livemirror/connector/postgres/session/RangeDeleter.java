@@ -50,7 +50,14 @@ final class RangeDeleter {
                             job.removed.fromMicros(),
                             (types, batch) -> {
                                 // Keys are small in the log but slow to replay, so the pace is that of replay.
- context.mirror().readRows(schema, context.sourceName(), "1", "LIMIT 1", tables.getHeartbeatMicros() + 1, (_, _) -> {});
+                                context.mirror()
+                                        .readRows(
+                                                schema,
+                                                context.sourceName(),
+                                                "1",
+                                                "LIMIT 1",
+                                                tables.getHeartbeatMicros() + 1,
+                                                (_, _) -> {});
                                 runIfPending(
                                         job,
                                         () -> MirrorReader.convertRows(
