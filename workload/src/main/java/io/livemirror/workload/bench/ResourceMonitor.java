@@ -1,5 +1,7 @@
 package io.livemirror.workload.bench;
 
+import static io.livemirror.workload.bench.NodeMetricsReader.sumValues;
+
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.QuerySession;
@@ -7,9 +9,6 @@ import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.query.WorkloadQuery;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -21,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +30,16 @@ final class ResourceMonitor implements AutoCloseable {
             "SELECT sum(live_row_count), sum(dead_row_count), sum(file_bytes), sum(rewrite_count)"
                     + " FROM system.tables WHERE table_name <> 'hub_load' GROUP BY table_name";
 
-    private final ClusterEndpoints endpoints;
     private final @Nullable ManagedCluster cluster;
     private final QuerySession session;
-    private final HttpClient httpClient;
+    private final NodeMetricsReader metricsReader;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
     private final List<ResourceSample> samples = new CopyOnWriteArrayList<>();
 
     /** Starts sampling. Without a local {@code cluster}, processor time and memory come from the nodes' metrics. */
     ResourceMonitor(ClusterEndpoints endpoints, @Nullable ManagedCluster cluster) throws IOException {
-        this.httpClient = endpoints.credentials().createHttpClient(TIMEOUT);
-        this.endpoints = endpoints;
+        metricsReader = new NodeMetricsReader(endpoints);
         this.cluster = cluster;
         this.session = new QuerySession(endpoints, 0, new QuerySession.Settings(TIMEOUT, Duration.ZERO, true));
         var _ = executor.scheduleWithFixedDelay(() -> samples.add(takeSample()), 0, 1, TimeUnit.SECONDS);
@@ -79,14 +75,13 @@ final class ResourceMonitor implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
-        httpClient.shutdownNow();
+        metricsReader.close();
         session.close();
     }
 
     private ResourceSample takeSample() {
         List<List<String>> tables = readTables();
-        List<String> metrics =
-                endpoints.httpAddresses().stream().map(this::fetchMetrics).toList();
+        List<String> metrics = metricsReader.readMetrics();
         double[] tableSums = IntStream.range(0, 4)
                 .mapToDouble(index -> tables.isEmpty() ? Double.NaN : WorkloadQuery.sumColumn(tables, index))
                 .toArray();
@@ -95,9 +90,7 @@ final class ResourceMonitor implements AutoCloseable {
         return new ResourceSample(
                 Timestamps.getCurrentMicros(),
                 cluster == null
-                        ? metrics.stream()
-                                .mapToDouble(text -> sumValues(text, "process_cpu_time_ns_total") / 1e9)
-                                .sum()
+                        ? NodeMetricsReader.sumCpuSeconds(metrics)
                         : processes.stream()
                                 .mapToDouble(ResourceMonitor::readCpuSeconds)
                                 .sum(),
@@ -144,19 +137,6 @@ final class ResourceMonitor implements AutoCloseable {
         }
     }
 
-    private String fetchMetrics(String address) {
-        HttpRequest request = endpoints
-                .credentials()
-                .prepareHttpRequest(address, "/metrics")
-                .timeout(TIMEOUT)
-                .build();
-        return httpClient
-                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                .thenApply(HttpResponse::body)
-                .exceptionally(_ -> "")
-                .join();
-    }
-
     private static double readCpuSeconds(ProcessHandle process) {
         return process.info()
                 .totalCpuDuration()
@@ -170,15 +150,5 @@ final class ResourceMonitor implements AutoCloseable {
         } catch (IOException exception) {
             return "";
         }
-    }
-
-    /** Sums the numbers on the lines of {@code text} that start with {@code namePattern}. Returns NaN if none does. */
-    private static double sumValues(String text, String namePattern) {
-        return Pattern.compile("^" + namePattern + "(?:\\{.*})?\\s+([-+0-9.E]+)", Pattern.MULTILINE)
-                .matcher(text)
-                .results()
-                .mapToDouble(match -> Double.parseDouble(match.group(1)))
-                .reduce(Double::sum)
-                .orElse(Double.NaN);
     }
 }

@@ -4,6 +4,7 @@ import io.livemirror.workload.query.QueryRole;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.DoubleStream;
 
 /** Exact percentiles of durations in milliseconds. A failed query has an infinite duration. */
 public final class Distribution {
@@ -11,6 +12,10 @@ public final class Distribution {
 
     private Distribution(double[] sortedMillis) {
         this.sortedMillis = sortedMillis;
+    }
+
+    public static Distribution ofMillis(DoubleStream millis) {
+        return new Distribution(millis.sorted().toArray());
     }
 
     /** Returns the probes' send times minus their snapshot timestamps. */

@@ -1,0 +1,76 @@
+package io.livemirror.workload.cli;
+
+import io.livemirror.workload.bench.Report;
+import io.livemirror.workload.driver.ClusterEndpoints;
+import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.shards.ShardBenchmark;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code livemirror bench-postgres}. */
+@Command(
+        name = "bench-postgres",
+        description =
+                "Writes to PostgreSQL servers at a fixed rate, mirrors them, measures the lag, and checks every answer.")
+public final class BenchPostgresCommand extends MeasurementCommand {
+    private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 8;
+
+    @Option(
+            names = "--shards",
+            required = true,
+            split = ",",
+            paramLabel = "URL",
+            description =
+                    "One database on each server. The benchmark creates and removes the schema livemirror_bench in it.")
+    List<String> urls = new ArrayList<>();
+
+    @Option(names = "--rate", paramLabel = "N", description = "The changes per second on each shard.")
+    long rate = 73_000;
+
+    @Option(names = "--rows", paramLabel = "N", description = "The rows that each shard has at the start.")
+    int rowCount = 1_000_000;
+
+    @Option(
+            names = "--dashboards",
+            paramLabel = "N",
+            description = "The clients that aggregate all rows once a second.")
+    int dashboardCount = 40;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            defaultValue = "5m",
+            description = "The measured time, after the warm-up.")
+    Duration duration = Duration.ZERO;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            defaultValue = "30s",
+            description = "The time under load before the measurement.")
+    Duration warmUp = Duration.ZERO;
+
+    @Override
+    Report createReport() throws IOException, SQLException, InterruptedException {
+        WorkloadOptions.checkOption(
+                rate > 0 && rowCount >= 0 && dashboardCount >= 0,
+                "--rate must be positive, and --rows and --dashboards not negative");
+        WorkloadOptions.checkOption(duration.toSeconds() >= 1, "--duration must be at least 1s");
+        ShardBenchmark.Settings settings =
+                new ShardBenchmark.Settings(urls, rate, rowCount, dashboardCount, warmUp, duration);
+        ClusterEndpoints existingCluster = findExistingCluster();
+        if (existingCluster != null) {
+            return new ShardBenchmark(settings, existingCluster, System.out).runBenchmark();
+        }
+        try (ManagedCluster cluster = startCluster(clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES), false)) {
+            return new ShardBenchmark(settings, cluster.getEndpoints(), System.out).runBenchmark();
+        }
+    }
+}
