@@ -41,3 +41,21 @@ quarter of their CPU time. `bench --rate 3500000 --rows 100000000 --duration 20s
 The guess that run queue wait means saturation was wrong: a third of the cores was idle. The throttle now also requires under
 18% of the cores to be idle. Probes starved, probably because deadline order degenerates to arrival order once a round of the
 waiting dashboards exceeds their delay of 50 ms. In the foreground, each doubling of CPU time now adds 500 ms.
+
+The same runs at commit 23c7d44. The last column is how long the virtual machine's CPUs waited for its host.
+
+| Scenario | Lag p99 (ms) | Dashboard p99 (ms) | Added scans per second | Node cores | Log stalls | Host wait (s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 scans | 37 | 41 | 6.65 | 19.3 | 2% | 99 |
+| 600 scans | 144 | 271 refusals | 1.3 | 19.5 | 5% | 160 |
+| `dashboard-overload` | 197; probes answered in 295 | 744 refusals | 15.6 | 17.4 | 12% | 541 |
+| 600 cursors | 10,774 at the median | 796 refusals | | 13.5 | 19% | 51 |
+
+Only the first meets the target. The stall with 600 cursors has not been isolated. Cores were idle, and each cursor pins
+its own snapshot, so the cost of many pins is the first suspect.
+
+## Results of the other checks
+
+At 23c7d44, six minutes of generated load peaked at 849 MiB. One node on a 900 MiB file system made its sender wait at 93 MiB
+free, kept answering, and took the remaining rows once space was freed. Meanwhile its 33 MB checkpoint did not fit: on so
+small a disk, the two units between the thresholds are less than the write buffers.
