@@ -39,7 +39,8 @@ final class FragmentWorker {
     }
 
     void onStart(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
-        boolean hasFreshnessLimit = message.get() != 0;
+        boolean hasSmallInput = message.get() != 0;
+boolean hasFreshnessLimit = message.get() != 0;
         int requestLength = message.getInt();
         FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
         MemoryReservation requestMemory = node.memory().createReservation();
@@ -53,6 +54,9 @@ final class FragmentWorker {
         WorkerFragment fragment = new WorkerFragment(
                 key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength, requestMemory);
         fragments.put(key, fragment);
+if (hasSmallInput) {
+fragment.task.markSmallInput();
+}
         FragmentCodec.Header header = type == MessageType.START_CACHED
                 ? node.codec().findHeader(new UUID(message.getLong(), message.getLong()))
                 : null;

@@ -137,7 +137,10 @@ final class GatherExecution {
         isStage = PlanNodes.hasExchange(fragment.plan());
         isSmall = !isStage && fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
 
-        group = remoteFragments.createGroup(runtime.task(), isSmall);
+        if (isSmall) {
+runtime.task().markSmallInput();
+}
+group = remoteFragments.createGroup(runtime.task(), isSmall);
     }
 
     private static boolean hasOnlySmallScans(PlanNode plan, Query query) {
