@@ -40,7 +40,7 @@ final class FragmentWorker {
 
     void onStart(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
         boolean hasSmallInput = message.get() != 0;
-boolean hasFreshnessLimit = message.get() != 0;
+        boolean hasFreshnessLimit = message.get() != 0;
         int requestLength = message.getInt();
         FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
         MemoryReservation requestMemory = node.memory().createReservation();
@@ -54,9 +54,9 @@ boolean hasFreshnessLimit = message.get() != 0;
         WorkerFragment fragment = new WorkerFragment(
                 key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength, requestMemory);
         fragments.put(key, fragment);
-if (hasSmallInput) {
-fragment.task.markSmallInput();
-}
+        if (hasSmallInput) {
+            fragment.task.markSmallInput();
+        }
         FragmentCodec.Header header = type == MessageType.START_CACHED
                 ? node.codec().findHeader(new UUID(message.getLong(), message.getLong()))
                 : null;

@@ -138,9 +138,9 @@ final class GatherExecution {
         isSmall = !isStage && fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
 
         if (isSmall) {
-runtime.task().markSmallInput();
-}
-group = remoteFragments.createGroup(runtime.task(), isSmall);
+            runtime.task().markSmallInput();
+        }
+        group = remoteFragments.createGroup(runtime.task(), isSmall);
     }
 
     private static boolean hasOnlySmallScans(PlanNode plan, Query query) {

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The messages of {@link Channel#QUERY}. Each starts with its type's code and the id of a fragment or a snapshot, which
- * the gateway chooses. Any of them may be lost; polls and lease renewals recover from that.
+ * the gateway chooses. Any of them may be lost; polls recover from that.
  */
 enum MessageType implements WireConstant {
     /** To a worker: a {@link FragmentAssignment}, the length of the {@link FragmentCodec} request, and its first chunk. */

@@ -88,7 +88,8 @@ final class RemoteFragment {
     void sendStart(FragmentAssignment assignment) {
         UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
         ByteBuffer header = (cacheKey == null ? MessageType.START : MessageType.START_CACHED)
-                .createMessage(id, 2 + Integer.BYTES).put((byte) (group.getTask().hasSmallInput() ? 1 : 0))
+                .createMessage(id, 2 + Integer.BYTES)
+                .put((byte) (group.getTask().hasSmallInput() ? 1 : 0))
                 .put((byte) (group.getTask().hasFreshnessLimit() ? 1 : 0))
                 .putInt(request.content().limit());
         ByteBuffer body = cacheKey == null

@@ -33,7 +33,7 @@ public final class QueryTask {
 
     private static final int STREAM_BUFFER_DIVISOR = 4;
     private static final long MAX_FRESH_FOREGROUND_MILLIS = 200;
-private static final long MAX_SMALL_FOREGROUND_MILLIS = 50;
+    private static final long MAX_SMALL_FOREGROUND_MILLIS = 50;
     private static final long FOREGROUND_DELAY_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** Foreground helpers compete with replay, so one query occupies at most this fraction of the slots. */
     private static final int FOREGROUND_SLOT_DIVISOR = 3;
@@ -57,7 +57,7 @@ private static final long MAX_SMALL_FOREGROUND_MILLIS = 50;
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
     private volatile boolean isParallel;
-private volatile boolean hasSmallInput;
+    private volatile boolean hasSmallInput;
     private volatile boolean isStreaming;
     private volatile @Nullable LivemirrorException cancellation;
 
@@ -103,15 +103,15 @@ private volatile boolean hasSmallInput;
     }
 
     /** States that the task reads few rows. It then stays in the foreground longer, which it needs while its code is cold. */
-public void markSmallInput() {
-hasSmallInput = true;
-}
+    public void markSmallInput() {
+        hasSmallInput = true;
+    }
 
-public boolean hasSmallInput() {
-return hasSmallInput;
-}
+    public boolean hasSmallInput() {
+        return hasSmallInput;
+    }
 
-public int getParallelism() {
+    public int getParallelism() {
         return scheduler.getSlotCount();
     }
 
@@ -270,7 +270,7 @@ public int getParallelism() {
 
     /** Returns whether the task has used so little CPU time that it may compete with replay. */
     boolean isShort() {
-long defaultMillis = hasSmallInput ? MAX_SMALL_FOREGROUND_MILLIS : LEVEL_END_MILLIS[0];
+        long defaultMillis = hasSmallInput ? MAX_SMALL_FOREGROUND_MILLIS : LEVEL_END_MILLIS[0];
         return runNanos.get()
                 < TimeUnit.MILLISECONDS.toNanos(hasFreshnessLimit ? MAX_FRESH_FOREGROUND_MILLIS : defaultMillis);
     }
