@@ -230,3 +230,33 @@ SELECT id FROM a WHERE k * 2 NOT IN (k + id / 0, -1, NULL)
 SELECT id, k IN (id / 0, 0, 1, 2, 3, 4, 5), x NOT IN (y, 1, k, 2) FROM a
 SELECT CASE 1 WHEN 2 THEN avg(DISTINCT 1 / 0) END, coalesce(1, count(1 / 0)), count(*) FROM a
 SELECT sum(1 / 0) FROM empty
+
+-- Correlated inequalities, and the first rows of each group
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.k = a.k AND l.y < a.y ORDER BY l.y DESC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.x IS NOT DISTINCT FROM a.x AND l.y < a.y ORDER BY l.y DESC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.y < a.y ORDER BY l.y DESC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.k = a.k AND l.y <= a.y ORDER BY l.y DESC NULLS LAST, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.y <= a.y ORDER BY l.y DESC NULLS LAST, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.k = a.k AND l.y > a.y ORDER BY l.y ASC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.x IS NOT DISTINCT FROM a.x AND l.y > a.y ORDER BY l.y ASC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.y > a.y ORDER BY l.y ASC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.k = a.k AND l.y >= a.y ORDER BY l.y ASC NULLS FIRST, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.y >= a.y ORDER BY l.y ASC NULLS FIRST, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.k = a.k AND l.y < a.y ORDER BY l.y ASC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.x IS NOT DISTINCT FROM a.x AND l.y < a.y ORDER BY l.y ASC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT a.id, n.* FROM a LEFT JOIN LATERAL (SELECT l.id, l.y, 1 AS one FROM large l WHERE l.y < a.y ORDER BY l.y ASC, l.x DESC, l.id LIMIT 1) n ON true
+SELECT id, (SELECT count(*) FROM large l WHERE l.y < a.y), (SELECT sum(coalesce(l.y, 9)) FILTER (WHERE l.k > 1) FROM large l WHERE l.x = a.x AND a.y::bigint < l.y) FROM a
+SELECT id, EXISTS (SELECT FROM b WHERE b.y < a.y) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.x = a.x AND b.y * 0.5 < a.y)
+SELECT id, (SELECT count(*) FROM large l WHERE l.y <= a.y), (SELECT sum(coalesce(l.y, 9)) FILTER (WHERE l.k > 1) FROM large l WHERE l.x = a.x AND a.y::bigint <= l.y) FROM a
+SELECT id, EXISTS (SELECT FROM b WHERE b.y <= a.y) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.x = a.x AND b.y * 0.5 <= a.y)
+SELECT id, (SELECT count(*) FROM large l WHERE l.y > a.y), (SELECT sum(coalesce(l.y, 9)) FILTER (WHERE l.k > 1) FROM large l WHERE l.x = a.x AND a.y::bigint > l.y) FROM a
+SELECT id, EXISTS (SELECT FROM b WHERE b.y > a.y) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.x = a.x AND b.y * 0.5 > a.y)
+SELECT id, (SELECT count(*) FROM large l WHERE l.y >= a.y), (SELECT sum(coalesce(l.y, 9)) FILTER (WHERE l.k > 1) FROM large l WHERE l.x = a.x AND a.y::bigint >= l.y) FROM a
+SELECT id, EXISTS (SELECT FROM b WHERE b.y >= a.y) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.x = a.x AND b.y * 0.5 >= a.y)
+SELECT a.id, n.id FROM a LEFT JOIN LATERAL (SELECT id FROM large l WHERE l.k = a.k AND l.y BETWEEN a.x AND a.y ORDER BY l.y DESC, l.id LIMIT 3) n ON true
+SELECT id, (SELECT l.id + a.id FROM large l WHERE l.x::text = a.x::text AND l.id < a.id * 3 ORDER BY l.id DESC LIMIT 1) FROM a
+SELECT a.*, n.* FROM a, LATERAL (SELECT count(*), count(DISTINCT l.x), sum(a.k / coalesce(l.id + 1, 0)), array_agg(l.id ORDER BY l.id) FROM large l WHERE l.y > a.x AND l.y < a.y) n
+SELECT id FROM a WHERE x > (SELECT avg(l.x) FROM large l WHERE l.id < a.id AND l.y < (SELECT max(b.y) FROM b WHERE b.id < l.id))
+SELECT id, r FROM (SELECT id, rank() OVER (PARTITION BY x ORDER BY y DESC) r FROM large) t WHERE r <= 2
+SELECT id, r FROM (SELECT id, row_number() OVER (PARTITION BY k ORDER BY 'common prefix' || y NULLS FIRST, id) r FROM large) t WHERE r < 3
+SELECT id FROM (SELECT id, row_number() OVER (ORDER BY (y - 3) / 2.0, id) r FROM large) t WHERE r = 4

@@ -4,6 +4,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.execution.aggregate.Aggregations;
+import io.livemirror.execution.aggregate.GroupTopNSink;
 import io.livemirror.execution.exchange.ExchangeOperator;
 import io.livemirror.execution.exchange.ExchangePeers;
 import io.livemirror.execution.expression.Expression;
@@ -36,6 +37,7 @@ import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNode.GroupTopN;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Limit;
 import io.livemirror.execution.plan.PlanNode.Project;
@@ -176,6 +178,8 @@ public final class PlanExecutor {
                         topN.keys(),
                         RowCounts.evaluate(topN.limit(), topN.offset(), run).endIndex(),
                         run);
+            case GroupTopN topN ->
+                run.streamInput(topN.input(), List.of(), output -> new GroupTopNSink(topN, context, output));
             case Limit limit -> {
                 RowCounts counts = RowCounts.evaluate(limit.limit(), limit.offset(), run);
                 KeyColumns ties = KeyColumns.ofInput(PlanNodes.getOutputTypes(limit.input()), limit.tieColumns());

@@ -212,4 +212,8 @@ public sealed interface PlanNode {
             long maxGatheredGroupCount,
             long maxReplicatedRowCount)
             implements PlanNode {}
+
+    /** May omit each row of which {@code limit} others have the same {@code groupColumns} and an earlier {@code key}. */
+    @JsonTypeName("25")
+    record GroupTopN(PlanNode input, List<Integer> groupColumns, SortKey key, int limit) implements PlanNode {}
 }

@@ -15,6 +15,7 @@ import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNode.GroupTopN;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Limit;
 import io.livemirror.execution.plan.PlanNode.Project;
@@ -61,6 +62,7 @@ public final class PlanNodes {
             case SetOperation operation -> List.of(operation.left(), operation.right());
             case With with -> List.of(with.definition(), with.body());
             case RecursiveUnion union -> List.of(union.initial(), union.step());
+            case GroupTopN topN -> List.of(topN.input());
             case Gather gather -> List.of(gather.input());
             case Exchange exchange -> List.of(exchange.input());
             case Broadcast broadcast -> List.of(broadcast.input());
@@ -115,7 +117,7 @@ public final class PlanNodes {
             case UnionAll union -> getCommonTypes(union.inputs());
             case SetOperation operation -> getCommonTypes(getInputs(operation));
             case RecursiveUnion union -> getCommonTypes(getInputs(union));
-            case Filter _, Sort _, TopN _, Limit _, DistinctOn _, Gather _, Broadcast _, Exchange _ ->
+            case Filter _, Sort _, TopN _, GroupTopN _, Limit _, DistinctOn _, Gather _, Broadcast _, Exchange _ ->
                 getOutputTypes(getInputs(node).getFirst());
         };
     }

@@ -12,6 +12,7 @@ import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNode.GroupTopN;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Limit;
 import io.livemirror.execution.plan.PlanNode.Project;
@@ -108,6 +109,7 @@ public final class PlanRewriter {
                         topN.keys(),
                         expressionMapper.apply(topN.limit()),
                         mapNullable(topN.offset()));
+            case GroupTopN topN -> new GroupTopN(mapInput(topN.input()), topN.groupColumns(), topN.key(), topN.limit());
             case Limit limit ->
                 new Limit(
                         mapInput(limit.input()),

@@ -19,6 +19,7 @@ import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Gather;
+import io.livemirror.sql.logical.LogicalOperator.GroupTopN;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
@@ -96,7 +97,8 @@ public final class Distributor {
                         node, true, List.of(new SourceKey(scan.getSourceColumn(), false)), null, NodeKeys.ofScan(scan));
             case Filter filter ->
                 placeWithInput(node, placeNode(node.getInput())).restrictSources(filter.conjuncts());
-            case Compute _, TableFunction _, GroupingSets _ -> placeWithInput(node, placeNode(node.getInput()));
+            case Compute _, TableFunction _, GroupingSets _, GroupTopN _ ->
+                placeWithInput(node, placeNode(node.getInput()));
             case Aggregate aggregate -> placeAggregate(aggregate, node.getInput());
             case Window window ->
                 placeWithInput(node, groupRows(placeNode(node.getInput()), node.getInput(), window.partitionKeys()));

@@ -14,6 +14,7 @@ import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.ExpandGroupingSets;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNode.GroupTopN;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Limit;
 import io.livemirror.execution.plan.PlanNode.Project;
@@ -90,6 +91,7 @@ public final class PlanFormatter {
             case Apply apply -> "Per-row " + formatWords(apply.type()) + " Join";
             case BindReferences _ -> "Initial Subquery";
             case TopN _ -> "Top-N";
+            case GroupTopN _ -> "Top-N per Group";
             case SetOperation operation -> formatWords(operation.kind()) + (operation.isAll() ? " All" : "");
             case With with -> "With cte" + with.cteId();
             case RecursiveUnion union -> "Recursive Union cte" + union.cteId();
@@ -157,6 +159,11 @@ public final class PlanFormatter {
             case TopN topN -> {
                 details.put("Sort Key", formatSortKeys(topN.keys(), inputs));
                 details.put("Limit", formatOptional(topN.limit(), inputs));
+            }
+            case GroupTopN topN -> {
+                details.put("Group Key", joinItems(topN.groupColumns(), inputs::get));
+                details.put("Sort Key", formatSortKeys(List.of(topN.key()), inputs));
+                details.put("Limit", String.valueOf(topN.limit()));
             }
             case Limit limit -> {
                 details.put("Limit", formatOptional(limit.limit(), inputs));

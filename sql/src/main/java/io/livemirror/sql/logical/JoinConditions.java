@@ -22,15 +22,22 @@ public final class JoinConditions {
      * is not such an {@code =} or IS NOT DISTINCT FROM.
      */
     public static @Nullable Comparison orientEquality(Expression conjunct, ColumnSet left, ColumnSet right) {
+        return conjunct instanceof Comparison comparison
+                        && comparison.operator().isEquality()
+                ? orientComparison(conjunct, left, right)
+                : null;
+    }
+
+    /** Like {@link #orientEquality}, for any comparison operator. */
+    public static @Nullable Comparison orientComparison(Expression conjunct, ColumnSet left, ColumnSet right) {
         if (!(conjunct instanceof Comparison(ComparisonOperator operator, Expression first, Expression second))
-                || !operator.isEquality()
                 || ExpressionProperties.isVolatile(conjunct)) {
             return null;
         } else if (readsOnly(first, left, right) && readsOnly(second, right, left)) {
             return new Comparison(operator, first, second);
         }
         return readsOnly(second, left, right) && readsOnly(first, right, left)
-                ? new Comparison(operator, second, first)
+                ? new Comparison(operator.swapOperands(), second, first)
                 : null;
     }
 

@@ -1,7 +1,9 @@
 package io.livemirror.sql.logical;
 
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.plan.WindowFrame;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
@@ -14,6 +16,7 @@ import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
 import io.livemirror.sql.logical.LogicalOperator.Values;
+import io.livemirror.sql.logical.LogicalOperator.Window;
 import io.livemirror.sql.logical.LogicalOperator.With;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +118,12 @@ public final class LogicalNode {
 
     public LogicalNode addColumns(List<Assignment> assignments) {
         return assignments.isEmpty() ? this : of(new Compute(List.copyOf(assignments)), this);
+    }
+
+    public LogicalNode addRowNumber(ColumnReference column, List<Expression> partitionKeys, List<OrderKey> orderKeys) {
+        WindowInvocation call = new WindowInvocation(
+                AggregateInvocation.of(column, "row_number", List.of()), false, WindowFrame.DEFAULT);
+        return of(new Window(partitionKeys, orderKeys, List.of(call)), this);
     }
 
     public ColumnSet getOutputColumns() {

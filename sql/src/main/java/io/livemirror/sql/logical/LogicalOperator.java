@@ -4,6 +4,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.relation.Relation;
@@ -98,7 +99,18 @@ public sealed interface LogicalOperator {
     record Sort(List<OrderKey> keys) implements LogicalOperator {}
 
     record Limit(@Nullable Expression limit, @Nullable Expression offset, List<Expression> tieKeys)
-            implements LogicalOperator {}
+            implements LogicalOperator {
+        /** Returns the limit if it is a valid constant without an offset or ties, and otherwise null. */
+        public @Nullable Literal findPlainCount() {
+            return limit instanceof Literal count
+                            && !count.isNull()
+                            && count.longValue() >= 0
+                            && offset == null
+                            && tieKeys.isEmpty()
+                    ? count
+                    : null;
+        }
+    }
 
     /** Keeps the rows that a {@link Limit} over a {@link Sort} can need, including those of its offset. */
     record TopN(
@@ -138,4 +150,7 @@ public sealed interface LogicalOperator {
     record Exchange(
             List<Expression> keys, List<Expression> shardKeys, long maxGatheredGroupCount, long maxReplicatedRowCount)
             implements LogicalOperator {}
+
+    /** May omit each row of which {@code limit} others have the same {@code groupKeys} and an earlier {@code key}. */
+    record GroupTopN(List<Expression> groupKeys, OrderKey key, int limit) implements LogicalOperator {}
 }

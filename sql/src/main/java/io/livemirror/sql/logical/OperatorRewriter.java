@@ -12,6 +12,7 @@ import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Gather;
+import io.livemirror.sql.logical.LogicalOperator.GroupTopN;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
@@ -89,6 +90,9 @@ public record OperatorRewriter(
                 new Limit(mapOptional(limit.limit()), mapOptional(limit.offset()), mapList(limit.tieKeys()));
             case TopN topN ->
                 new TopN(mapKeys(topN.keys()), expressionMapper.apply(topN.limit()), mapOptional(topN.offset()));
+            case GroupTopN topN ->
+                new GroupTopN(
+                        mapList(topN.groupKeys()), mapKeys(List.of(topN.key())).getFirst(), topN.limit());
             case DistinctOn distinct -> new DistinctOn(mapList(distinct.keys()));
             case Window window ->
                 new Window(

@@ -8,8 +8,6 @@ import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
-import io.livemirror.execution.plan.WindowFrame;
-import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
@@ -24,9 +22,7 @@ import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
-import io.livemirror.sql.logical.LogicalOperator.Window;
 import io.livemirror.sql.logical.OperatorRewriter;
-import io.livemirror.sql.logical.WindowInvocation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -124,11 +120,8 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
 
     /** Numbers the rows of each partition, and keeps those that the limit selects. */
     private @Nullable Extraction extractFromLimit(Limit limit, LogicalNode input) {
-        if (!(limit.limit() instanceof Literal count)
-                || count.isNull()
-                || count.longValue() < 0
-                || limit.offset() != null
-                || !limit.tieKeys().isEmpty()) {
+        Literal count = limit.findPlainCount();
+        if (count == null) {
             return null;
         }
         Partitions partitions = findPartitions(input);
@@ -136,15 +129,12 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
             return null;
         }
         ColumnReference rowNumber = allocator.allocateColumn(DataType.BIGINT);
-        WindowInvocation call = new WindowInvocation(
-                AggregateInvocation.of(rowNumber, "row_number", List.of()), false, WindowFrame.DEFAULT);
-        Window window =
-                new Window(List.copyOf(Assignment.getColumns(partitions.keys)), input.findOrdering(), List.of(call));
+
         LogicalNode keyed = partitions.plan.addColumns(partitions.keys.stream()
                 .filter(key -> !key.column().equals(key.value()))
                 .toList());
         return new Extraction(
-                LogicalNode.of(window, keyed)
+                keyed.addRowNumber(rowNumber, List.copyOf(Assignment.getColumns(partitions.keys)), input.findOrdering())
                         .addFilter(List.of(new Comparison(ComparisonOperator.LESS_OR_EQUAL, rowNumber, count))),
                 partitions.predicates);
     }

@@ -16,6 +16,7 @@ public final class Optimizer {
         plan = ExpressionSimplifier.simplifyPlan(ColumnPruner.prunePlan(plan, outputs));
         plan = new Decorrelator(allocator).decorrelatePlan(plan);
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
+        plan = new InequalityDecorrelator(allocator).decorrelatePlan(plan, outputs);
         plan = ExpressionSimplifier.simplifyAggregates(ColumnPruner.prunePlan(plan, outputs));
         plan = new DistinctAggregateRewriter(allocator).rewritePlan(plan);
         plan = new OrderedSetRewriter(allocator).rewritePlan(plan);
@@ -24,6 +25,6 @@ public final class Optimizer {
         plan = new JoinReorderer(estimator)
                 .reorderJoins(sourceCount == 1 ? plan : aggregation.deduplicateSubqueries(plan));
         plan = new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
-        return ConjunctOrder.orderConjuncts(plan);
+        return ConjunctOrder.orderConjuncts(GroupTopNPushdown.pushLimits(plan));
     }
 }

@@ -25,6 +25,7 @@ import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Gather;
+import io.livemirror.sql.logical.LogicalOperator.GroupTopN;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
@@ -143,6 +144,13 @@ public final class PhysicalPlanner {
                         projection.findOrAddKeys(topN.keys()),
                         (plan, keys) -> new PlanNode.TopN(
                                 plan, keys, resolveConstant(topN.limit()), resolveOptionalConstant(topN.offset())));
+            case GroupTopN topN -> {
+                SortKey key = topN.key().toSortKey(projection::findOrAddValue);
+                yield addOperator(
+                        projection,
+                        projection.findOrAddValues(topN.groupKeys()),
+                        (plan, keys) -> new PlanNode.GroupTopN(plan, keys, key, topN.limit()));
+            }
             case Limit limit ->
                 addOperator(
                         projection,

@@ -51,7 +51,7 @@ class PlanShapeTest {
             SELECT 1 FROM orders WHERE (order_id, _source) IN (SELECT order_id, _source FROM parcel) | Gather(colocated RIGHT_SEMI(parcel, orders))
             SELECT 1 FROM parcel WHERE hub_id NOT IN (SELECT hub_id FROM hub) | Gather(NULL_AWARE_ANTI(parcel, Broadcast(Gather(hub))))
             SELECT 1 FROM parcel WHERE weight > (SELECT avg(weight) FROM parcel) | BindReferences(FINAL(Gather(PARTIAL(parcel))), Gather(parcel))
-            SELECT (SELECT count(*) FROM hub h WHERE h.region_id < r.region_id) FROM region r | Apply(Gather(region), FINAL(Gather(PARTIAL(hub))))
+            SELECT (SELECT count(*) FROM hub h WHERE h.region_id < r.region_id) FROM region r | Filter(Window(Gather(UnionAll(region, hub))))
             WITH unused AS (SELECT * FROM orders), p AS (SELECT * FROM parcel) SELECT 1 FROM p WHERE status = 'a' | Gather(parcel)
             """)
     void choosesPlan(String sql, String expectedShape) {
