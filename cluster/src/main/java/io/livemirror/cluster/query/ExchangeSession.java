@@ -146,12 +146,12 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
 
         @Override
         public void sendBatch(int nodeIndex, Batch batch) {
-            sendContent(getLink(nodeIds.get(nodeIndex)), BatchCodec.encodeBatch(batch, 0));
+            sendContent(getLink(nodeIds.get(nodeIndex)), BatchCodec.compressBatch(batch));
         }
 
         @Override
         public void sendToAll(Batch batch) {
-            byte[] content = BatchCodec.encodeBatch(batch, 0);
+            byte[] content = BatchCodec.compressBatch(batch);
             links.values().forEach(link -> sendContent(link, content));
         }
 

@@ -3,6 +3,7 @@ package io.livemirror.core.vector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The self-describing form of a batch in query messages and spill files. It is transient and trusted: the carrier
@@ -11,11 +12,21 @@ import java.util.Arrays;
 public final class BatchCodec {
     private static final int BYTES_FLAG = 1;
     private static final int NULLS_FLAG = 2;
+    private static final int NARROW_FLAG = 4;
 
     private BatchCodec() {}
 
     /** Returns {@code headerLength} zero bytes, for the caller to fill, followed by the encoded batch. */
     public static byte[] encodeBatch(Batch batch, int headerLength) {
+        return encodeColumns(batch, headerLength, false);
+    }
+
+    /** Returns a form with narrow integers, which can be far smaller than the batch, and is decoded only from a heap buffer. */
+    public static byte[] compressBatch(Batch batch) {
+        return encodeColumns(batch, 0, true);
+    }
+
+    private static byte[] encodeColumns(Batch batch, int headerLength, boolean narrowsLongs) {
         int rowCount = batch.rowCount();
         ColumnVector[] columns = batch.columns().clone();
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
@@ -24,10 +35,18 @@ public final class BatchCodec {
             }
         }
         long length = headerLength + measureBatch(new Batch(columns, rowCount));
+        @Nullable NarrowLongs[] narrowForms = new NarrowLongs[columns.length];
+        for (int columnIndex = 0; narrowsLongs && columnIndex < columns.length; columnIndex++) {
+            NarrowLongs form = columns[columnIndex] instanceof LongVector longs
+                    ? NarrowLongs.tryCreate(longs.values(), rowCount)
+                    : null;
+            narrowForms[columnIndex] = form;
+            length += form == null ? 0 : form.measureValues(rowCount) - (long) Long.BYTES * rowCount;
+        }
         ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(length)).order(ByteOrder.LITTLE_ENDIAN);
         buffer.position(headerLength).putInt(rowCount).putInt(columns.length);
-        for (ColumnVector column : columns) {
-            writeColumn(column, rowCount, buffer);
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            writeColumn(columns[columnIndex], narrowForms[columnIndex], rowCount, buffer);
         }
         return buffer.array();
     }
@@ -64,14 +83,21 @@ public final class BatchCodec {
         return byteCount;
     }
 
-    private static void writeColumn(ColumnVector column, int rowCount, ByteBuffer buffer) {
+    private static void writeColumn(
+            ColumnVector column, @Nullable NarrowLongs narrowForm, int rowCount, ByteBuffer buffer) {
         boolean[] nulls = column.nulls();
-        buffer.put((byte) ((column instanceof LongVector ? 0 : BYTES_FLAG) | (nulls == null ? 0 : NULLS_FLAG)));
+        buffer.put((byte) ((column instanceof LongVector ? 0 : BYTES_FLAG)
+                | (nulls == null ? 0 : NULLS_FLAG)
+                | (narrowForm == null ? 0 : NARROW_FLAG)));
         for (int row = 0; nulls != null && row < rowCount; row++) {
             buffer.put(nulls[row] ? (byte) 1 : (byte) 0);
         }
         if (column instanceof LongVector longs) {
             buffer.putInt(longs.scale());
+            if (narrowForm != null) {
+                narrowForm.writeValues(longs.values(), rowCount, buffer);
+                return;
+            }
             buffer.asLongBuffer().put(longs.values(), 0, rowCount);
             buffer.position(buffer.position() + Long.BYTES * rowCount);
             return;
@@ -99,8 +125,12 @@ public final class BatchCodec {
         if ((flags & BYTES_FLAG) == 0) {
             int scale = buffer.getInt();
             long[] values = new long[rowCount];
-            buffer.asLongBuffer().get(values);
-            buffer.position(buffer.position() + Long.BYTES * rowCount);
+            if ((flags & NARROW_FLAG) != 0) {
+                NarrowLongs.readValues(buffer, values);
+            } else {
+                buffer.asLongBuffer().get(values);
+                buffer.position(buffer.position() + Long.BYTES * rowCount);
+            }
             return new LongVector(values, nulls, scale);
         }
         byte[] data = new byte[buffer.getInt()];

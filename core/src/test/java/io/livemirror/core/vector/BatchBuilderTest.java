@@ -89,4 +89,20 @@ final class BatchBuilderTest {
                         .toString())
                 .toList();
     }
+
+    @Test
+    void compressedIntegersKeepTheirValuesAtEveryWidth() {
+        for (int bitCount = 0; bitCount < Long.SIZE; bitCount++) {
+            for (long base : List.of(Long.MIN_VALUE, -5L, Long.MAX_VALUE - 300)) {
+                long[] values = {base + (1L << bitCount) - 1, base, base + (1L << bitCount) / 2};
+                ColumnVector column = new LongVector(values, null);
+                byte[] content =
+                        BatchCodec.compressBatch(new Batch(new ColumnVector[] {column, column}, values.length));
+                assertThat(((LongVector) BatchCodec.decodeBatch(ByteBuffer.wrap(content))
+                                        .columns()[1])
+                                .values())
+                        .isEqualTo(values);
+            }
+        }
+    }
 }
