@@ -29,6 +29,7 @@ import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.query.QueryTemplate;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -106,8 +107,9 @@ class BackupTest {
             CheckReport report = HistoryChecker.checkHistory(run.finishRun(List.of()));
             assertThat(report.getMessages()).isEmpty();
             assertThat(report.getCheckCount(Invariant.ANSWER_MATCHES_ORACLE))
-                    .isGreaterThanOrEqualTo(Table.values().length);
-            assertThat(report.getCheckCount(Invariant.FINAL_STATE_MATCHES)).isEqualTo(3L * Table.values().length);
+                    .isGreaterThanOrEqualTo(WorkloadKind.DEFAULT.getTables().size());
+            assertThat(report.getCheckCount(Invariant.FINAL_STATE_MATCHES))
+                    .isEqualTo(3L * WorkloadKind.DEFAULT.getTables().size());
             assertThat(new DirectoryObjectStore(original.getDirectory().resolve("objects")).list("holds/"))
                     .isEmpty();
         }
@@ -160,7 +162,7 @@ class BackupTest {
     private static void recordChecksums(LoadRun run, TestCluster cluster, long snapshotMicros) throws IOException {
         try (QuerySession session = new QuerySession(
                 getEndpoints(cluster), 0, new QuerySession.Settings(LoadRun.DRAIN_TIMEOUT, Duration.ZERO, false))) {
-            for (Table table : Table.values()) {
+            for (Table table : WorkloadKind.DEFAULT.getTables()) {
                 waitUntil(() -> {
                     Observation observation = session.executeQuery(
                             QueryTemplate.CHECKSUM, table.ordinal(), Timestamps.getCurrentMicros(), true);

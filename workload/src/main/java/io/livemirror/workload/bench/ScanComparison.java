@@ -9,6 +9,7 @@ import io.livemirror.workload.driver.SourceFeed;
 import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.peer.DuckDbPeer;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
@@ -40,7 +41,7 @@ final class ScanComparison {
     private static final int REPETITION_COUNT = 7;
     private static final long RESERVED_IDLE_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
     private static final List<QueryTemplate> TEMPLATES = Stream.of(QueryRole.DASHBOARD, QueryRole.ANALYST)
-            .flatMap(role -> QueryTemplate.listByRole(role).stream())
+            .flatMap(role -> QueryTemplate.listByRole(WorkloadKind.DEFAULT, role).stream())
             .toList();
 
     private final LoadRun run;

@@ -54,6 +54,14 @@ public enum Scenario {
         };
     }
 
+    /** Returns whether the scenario's own queries read the tables of the default workload. */
+    public boolean needsDefaultWorkload() {
+        return switch (this) {
+            case LONG_SCAN, OVERLAPPING_SCANS, OPEN_CURSORS, UNCACHED_SCAN, SCAN_COMPARISON -> true;
+            default -> false;
+        };
+    }
+
     public ChangeMix createChangeMix(long rate, int bulkChangeCount) {
         return switch (this) {
             case SOAK, LONG_SCAN, OVERLAPPING_SCANS -> ChangeMix.SOAK;

@@ -8,7 +8,6 @@ import io.livemirror.workload.driver.SourceFeed;
 import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.ChangeMix;
-import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
@@ -142,7 +141,8 @@ final class ScenarioActivity {
 
     /** Each client sends its next query when the last has ended, and stops at a failure other than a stale snapshot. */
     private void runConcurrentScans(QueryRole role, QuerySession.Settings settings) {
-        List<QueryTemplate> templates = QueryTemplate.listByRole(role);
+        List<QueryTemplate> templates =
+                QueryTemplate.listByRole(run.getWorkload().kind(), role);
         AtomicLong nextScanNumber = new AtomicLong();
         List<Observation> scans = runInParallel(clientCount, index -> {
             List<Observation> completed = new ArrayList<>();
@@ -233,8 +233,12 @@ final class ScenarioActivity {
         for (int index = 0; index < auditCount && window.containsTime(Timestamps.getCurrentMicros()); index++) {
             Timestamps.sleepUntil(window.interpolateTime((double) index / auditCount));
             run.auditTable(
-                    Table.LARGE_TABLES.get(index % Table.LARGE_TABLES.size()),
-                    index / Table.LARGE_TABLES.size(),
+                    run.getWorkload()
+                            .kind()
+                            .getLargeTables()
+                            .get(index
+                                    % run.getWorkload().kind().getLargeTables().size()),
+                    index / run.getWorkload().kind().getLargeTables().size(),
                     run.getStartMicros());
         }
     }

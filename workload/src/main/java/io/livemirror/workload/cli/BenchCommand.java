@@ -10,6 +10,7 @@ import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.QueryMix;
 import io.livemirror.workload.generator.InjectedDefect;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.peer.DuckDbPeer;
 import io.livemirror.workload.peer.Peer;
 import io.livemirror.workload.peer.PeerBenchmark;
@@ -98,6 +99,9 @@ public final class BenchCommand extends MeasurementCommand {
         WorkloadOptions.checkOption(duration.toSeconds() >= 5, "--duration must be at least 5s");
         WorkloadOptions.checkOption(
                 clientCount == null || clientCount > 0, "--clients is " + clientCount + ", expected a positive value");
+        WorkloadOptions.checkOption(
+                workloadOptions.kind == WorkloadKind.DEFAULT || (peerName == null && !scenario.needsDefaultWorkload()),
+                (peerName == null ? "--scenario " + scenario : "--peer") + " needs --workload default");
         if (scenario == Scenario.SINGLE_SOURCE) {
             workloadOptions.sourceCount = 1;
         }

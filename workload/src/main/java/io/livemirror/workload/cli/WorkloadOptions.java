@@ -5,9 +5,11 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -19,11 +21,23 @@ final class WorkloadOptions {
     /** The longest preload for which generators that share a start time leave room. */
     private static final long SHARED_EPOCH_LEAD_MICROS = 60 * Timestamps.MICROS_PER_MINUTE;
 
+    private static final long MAX_DEFAULT_DIVERSE_ROW_COUNT = 50_000_000;
+
+    private final long defaultRowCount;
+
+    @Option(names = "--workload", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
+    WorkloadKind kind = WorkloadKind.DEFAULT;
+
     @Option(names = "--rate", paramLabel = "N", description = "Changes per second, in all sources.")
     long rate;
 
-    @Option(names = "--rows", paramLabel = "N", description = "The number of preloaded rows, in all sources.")
-    long rowCount;
+    @Option(
+            names = "--rows",
+            paramLabel = "N",
+            description =
+                    "The number of preloaded rows, in all sources. In bench, 200 million by default, or 50 million with --workload diverse.")
+    @Nullable
+    Long rowCount;
 
     @Option(names = "--seed", paramLabel = "N", description = "Seeds all generated values.")
     long seed = 1;
@@ -60,7 +74,7 @@ final class WorkloadOptions {
 
     WorkloadOptions(long defaultRate, long defaultRowCount) {
         rate = defaultRate;
-        rowCount = defaultRowCount;
+        this.defaultRowCount = defaultRowCount;
     }
 
     /** Returns the agreed start time, or 0 if the changes start after the preload. */
@@ -72,7 +86,12 @@ final class WorkloadOptions {
         checkOption(tick.toNanos() >= 100_000, "--tick must be at least 0.1ms");
         long epochMicros =
                 startTime == null ? Timestamps.getCurrentMicros() : getStartMicros() - SHARED_EPOCH_LEAD_MICROS;
-        return new Workload(seed, sourceCount, rowCount, rate, mix, epochMicros, extraParcelCount);
+        long preloadedRowCount = Objects.requireNonNullElse(
+                rowCount,
+                kind == WorkloadKind.DIVERSE
+                        ? Math.min(defaultRowCount, MAX_DEFAULT_DIVERSE_ROW_COUNT)
+                        : defaultRowCount);
+        return new Workload(seed, sourceCount, preloadedRowCount, rate, mix, epochMicros, extraParcelCount, kind);
     }
 
     List<Integer> listSourceIndexes() {

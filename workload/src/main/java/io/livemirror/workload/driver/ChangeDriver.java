@@ -4,6 +4,7 @@ import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,8 +74,9 @@ public final class ChangeDriver implements AutoCloseable {
     /** Starts the threads that send the changes scheduled after {@code startMicros}. */
     public void startChanges(long startMicros) {
         feeds.forEach(feed -> feed.startChanges(startMicros));
+        int changeCost = workload.kind() == WorkloadKind.DIVERSE ? 2 : 1;
         double[] rates = feeds.stream()
-                .mapToDouble(feed -> workload.getSourceRate(feed.getSourceIndex())
+                .mapToDouble(feed -> changeCost * workload.getSourceRate(feed.getSourceIndex())
                         + BATCH_COST_IN_CHANGES * Timestamps.MICROS_PER_SECOND / tickMicros)
                 .toArray();
         int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());
@@ -82,13 +84,16 @@ public final class ChangeDriver implements AutoCloseable {
                 Math.ceilDiv((long) Arrays.stream(rates).sum(), SourceFeed.CHANGES_PER_SECOND_PER_THREAD),
                 1,
                 maxThreadCount);
-        TickSchedule schedule = new TickSchedule(rates, threadCount, startMicros, tickMicros);
+        long[] phaseMicros = feeds.stream()
+                .mapToLong(feed -> (long) (workload.getTickPhase(feed.getSourceIndex()) * tickMicros))
+                .toArray();
+        TickSchedule schedule = new TickSchedule(rates, phaseMicros, threadCount, startMicros, tickMicros);
         for (int index = 0; index < threadCount; index++) {
-            int[] feedIndexes = schedule.listFeedIndexes(index);
+            int threadIndex = index;
             threads.add(Thread.ofPlatform()
                     .name("generator-" + index)
                     .daemon()
-                    .start(TimeSlice.PROCESSING.wrapThreadBody(() -> runTicks(schedule, feedIndexes, startMicros))));
+                    .start(TimeSlice.PROCESSING.wrapThreadBody(() -> runTicks(schedule, threadIndex, startMicros))));
         }
     }
 
@@ -132,12 +137,13 @@ public final class ChangeDriver implements AutoCloseable {
         feeds.forEach(feed -> feed.getDestination().close());
     }
 
-    private void runTicks(TickSchedule schedule, int[] feedIndexes, long startMicros) {
+    private void runTicks(TickSchedule schedule, int threadIndex, long startMicros) {
+        int[] feedIndexes = schedule.listFeedIndexes(threadIndex);
         try {
             long nextPassMicros = startMicros;
             while (!closed && feeds.stream().anyMatch(feed -> feed.getPositionMicros() < endMicros)) {
                 Timestamps.sleepUntil(nextPassMicros);
-                nextPassMicros = sendDueFeeds(schedule, feedIndexes);
+                nextPassMicros = sendDueFeeds(schedule, threadIndex, feedIndexes);
             }
         } catch (RuntimeException exception) {
             failure.compareAndSet(null, exception);
@@ -145,15 +151,17 @@ public final class ChangeDriver implements AutoCloseable {
     }
 
     /** Sends one batch of each feed that is due, and returns when the next pass must start. */
-    private long sendDueFeeds(TickSchedule schedule, int[] feedIndexes) {
+    private long sendDueFeeds(TickSchedule schedule, int threadIndex, int[] feedIndexes) {
         long passMicros = Timestamps.getCurrentMicros();
-        long nextPassMicros = schedule.findNextTick(passMicros);
+        long nextPassMicros = schedule.findNextPass(threadIndex, passMicros);
         for (int feedIndex : feedIndexes) {
             if (schedule.claimFeed(feedIndex, passMicros)) {
                 long nowMicros = Timestamps.getCurrentMicros();
-                long dueMicros = sendDueChanges(feeds.get(feedIndex)) ? nowMicros : schedule.findNextTick(nowMicros);
-                schedule.releaseFeed(feedIndex, dueMicros);
-                nextPassMicros = Math.min(nextPassMicros, dueMicros);
+                boolean isDue = sendDueChanges(feeds.get(feedIndex));
+                schedule.releaseFeed(feedIndex, isDue ? nowMicros : schedule.findNextTick(feedIndex, nowMicros));
+                if (isDue) {
+                    nextPassMicros = passMicros;
+                }
             }
         }
         return nextPassMicros;

@@ -4,8 +4,9 @@ import io.livemirror.client.IngestClient;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Workload;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Opens destinations on a cluster that has the workload's schema. */
 public final class ClusterIngest implements AutoCloseable {
@@ -14,16 +15,15 @@ public final class ClusterIngest implements AutoCloseable {
 
     private final Workload workload;
     private final IngestClient client;
-    private final List<TableSchema> schemas;
+    private final Map<Table, TableSchema> schemas;
 
     public ClusterIngest(ClusterEndpoints endpoints, Workload workload) {
         this.workload = workload;
         this.client =
                 new IngestClient(endpoints.createClientOptions().withMaxBufferedBytes(MAX_BUFFERED_BYTES_PER_SOURCE));
         try {
-            this.schemas = Arrays.stream(Table.values())
-                    .map(table -> client.getTable(table.getName()))
-                    .toList();
+            this.schemas = workload.kind().getTables().stream()
+                    .collect(Collectors.toMap(table -> table, table -> client.getTable(table.getName())));
         } catch (RuntimeException exception) {
             client.close();
             throw exception;

@@ -9,6 +9,7 @@ import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.query.QueryTemplate;
 import io.livemirror.workload.query.WorkloadQuery;
 import java.io.PrintStream;
@@ -65,7 +66,7 @@ public final class LoadRun implements AutoCloseable {
         }
         this.ingest = new ClusterIngest(endpoints, workload);
         this.changes = new ChangeDriver(workload, ingest.openFeeds(sourceIndexes), tick);
-        this.queries = new QueryDriver(endpoints, queryMix, workload.seed(), this::recordObservation);
+        this.queries = new QueryDriver(endpoints, queryMix, workload, this::recordObservation);
     }
 
     public ClusterEndpoints getEndpoints() {
@@ -113,8 +114,10 @@ public final class LoadRun implements AutoCloseable {
         startMicros = agreedStartMicros > 0 ? agreedStartMicros : Timestamps.getCurrentMicros() + SCHEDULE_LEAD_MICROS;
         changes.startChanges(startMicros);
         // The oracle scans a table per sample, so the interval grows with the tables and its cost stays constant.
+        long sampledRowsPerMilli =
+                workload.kind() == WorkloadKind.DIVERSE ? SAMPLED_ROWS_PER_MILLI / 5 : SAMPLED_ROWS_PER_MILLI;
         Duration sampleInterval = Duration.ofMillis(
-                Math.clamp(Math.max(workload.rowCount(), 20 * workload.rate()) / SAMPLED_ROWS_PER_MILLI, 200, 120_000));
+                Math.clamp(Math.max(workload.rowCount(), 20 * workload.rate()) / sampledRowsPerMilli, 200, 120_000));
         queries.startQueries(startMicros + SCHEDULE_LEAD_MICROS, sampleInterval);
         var _ = sampler.scheduleAtFixedRate(
                 () -> changes.getFeeds().forEach(feed -> recordAcknowledgement(feed, false)),
@@ -141,7 +144,7 @@ public final class LoadRun implements AutoCloseable {
     public History finishRun(List<FaultWindow> faults) throws SQLException, InterruptedException {
         queries.awaitQueries();
         sampler.close();
-        for (Table table : Table.values()) {
+        for (Table table : workload.kind().getTables()) {
             auditTable(table, table.ordinal(), endMicros);
         }
         long anomalyCount;

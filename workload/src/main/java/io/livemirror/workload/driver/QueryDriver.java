@@ -2,6 +2,8 @@ package io.livemirror.workload.driver;
 
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
 import java.sql.SQLException;
@@ -41,6 +43,7 @@ public final class QueryDriver implements AutoCloseable {
             LongFunction<Request> requests) {}
 
     private final long seed;
+    private final WorkloadKind kind;
     private final Consumer<Observation> listener;
     private final List<Client> clients = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
@@ -48,8 +51,9 @@ public final class QueryDriver implements AutoCloseable {
     private volatile long endMicros = Long.MAX_VALUE;
     private long sampleIntervalMicros;
 
-    public QueryDriver(ClusterEndpoints endpoints, QueryMix mix, long seed, Consumer<Observation> listener) {
-        this.seed = seed;
+    public QueryDriver(ClusterEndpoints endpoints, QueryMix mix, Workload workload, Consumer<Observation> listener) {
+        this.seed = workload.seed();
+        this.kind = workload.kind();
         this.listener = listener;
         addProbes(endpoints, mix.probeCount());
         addDashboards(endpoints, mix);
@@ -126,7 +130,7 @@ public final class QueryDriver implements AutoCloseable {
     private void addDashboards(ClusterEndpoints endpoints, QueryMix mix) {
         QuerySession.Settings settings =
                 new QuerySession.Settings(DASHBOARD_TIMEOUT, FRESHNESS_LIMIT, mix.usesAggregateCache());
-        List<QueryTemplate> templates = QueryTemplate.listByRole(QueryRole.DASHBOARD);
+        List<QueryTemplate> templates = QueryTemplate.listByRole(kind, QueryRole.DASHBOARD);
         for (int index = 0; index < mix.dashboardCount(); index++) {
             Request request = new Request(
                     templates.get(index % templates.size()),
@@ -143,7 +147,7 @@ public final class QueryDriver implements AutoCloseable {
     private void addAnalysts(ClusterEndpoints endpoints, QueryMix mix) {
         QuerySession.Settings settings =
                 new QuerySession.Settings(ANALYST_TIMEOUT, Duration.ZERO, mix.usesAggregateCache());
-        List<QueryTemplate> templates = QueryTemplate.listByRole(QueryRole.ANALYST);
+        List<QueryTemplate> templates = QueryTemplate.listByRole(kind, QueryRole.ANALYST);
         long spacingMicros = (long) (Timestamps.MICROS_PER_SECOND / mix.analystRate());
         for (int index = 0; index < mix.analystCount(); index++) {
             long firstScanNumber = index;

@@ -17,13 +17,19 @@ final class TickSchedule {
 
     private final long startMicros;
     private final long tickMicros;
+    private final long[] phaseMicros;
     private final AtomicLongArray dueMicros;
     private final List<List<Integer>> feedIndexesByThread;
 
-    /** Assigns each feed, in order, to the thread with the lowest sum of {@code rates}. */
-    TickSchedule(double[] rates, int threadCount, long startMicros, long tickMicros) {
+    /**
+     * Assigns each feed, in order, to the thread with the lowest sum of {@code rates}.
+     *
+     * @param phaseMicros each feed's offset within a tick
+     */
+    TickSchedule(double[] rates, long[] phaseMicros, int threadCount, long startMicros, long tickMicros) {
         this.startMicros = startMicros;
         this.tickMicros = tickMicros;
+        this.phaseMicros = phaseMicros;
         dueMicros = new AtomicLongArray(rates.length);
         feedIndexesByThread = Stream.<List<Integer>>generate(ArrayList::new)
                 .limit(threadCount)
@@ -59,8 +65,16 @@ final class TickSchedule {
         dueMicros.set(feedIndex, nextDueMicros);
     }
 
-    /** Ticks of all sources are aligned, since a snapshot is only as fresh as the source that sent last. */
-    long findNextTick(long nowMicros) {
-        return nowMicros + tickMicros - (nowMicros - startMicros) % tickMicros;
+    /** Returns the earliest next tick of a thread's own feeds. */
+    long findNextPass(int threadIndex, long nowMicros) {
+        long passMicros = nowMicros + tickMicros;
+        for (int feedIndex : feedIndexesByThread.get(threadIndex)) {
+            passMicros = Math.min(passMicros, findNextTick(feedIndex, nowMicros));
+        }
+        return passMicros;
+    }
+
+    long findNextTick(int feedIndex, long nowMicros) {
+        return nowMicros + tickMicros - Math.floorMod(nowMicros - startMicros - phaseMicros[feedIndex], tickMicros);
     }
 }

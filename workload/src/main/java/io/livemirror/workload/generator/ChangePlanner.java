@@ -4,6 +4,7 @@ import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.HubLoads;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.WeightedChoice;
+import io.livemirror.workload.model.WorkloadKind;
 import java.util.Arrays;
 
 /**
@@ -24,11 +25,10 @@ final class ChangePlanner {
 
     private static final int BATCH_SIZE = 32;
     private static final Action[] ACTIONS = Action.values();
-    private static final WeightedChoice TABLE_CHOICE = new WeightedChoice(
-            10, Table.LARGE_TABLES.stream().mapToDouble(Table::getRowShare).toArray());
 
     private final RandomStream random;
     private final GeneratedTable[] tables;
+    private final WeightedChoice tableChoice;
     private final WeightedChoice actionChoice;
     private final byte[] actions = new byte[BATCH_SIZE];
     private final int[] tableIndexes = new int[BATCH_SIZE];
@@ -36,14 +36,17 @@ final class ChangePlanner {
     private final long[] prefetchedStates = new long[BATCH_SIZE];
     private int position = BATCH_SIZE;
 
-    ChangePlanner(ChangeMix mix, RandomStream random, GeneratedTable[] tables) {
+    ChangePlanner(WorkloadKind kind, ChangeMix mix, RandomStream random, GeneratedTable[] tables) {
         this.random = random;
         this.tables = tables;
+        this.tableChoice = new WeightedChoice(
+                10,
+                kind.getLargeTables().stream().mapToDouble(Table::getRowShare).toArray());
         double updateShare = 1 - mix.insertShare() - mix.deleteShare();
         double[] weights = {
             mix.insertShare(),
-            0.7 * updateShare,
-            0.1 * updateShare,
+            kind.getRecentUpdateShare() * updateShare,
+            kind.getUniformUpdateShare() * updateShare,
             mix.deleteShare() / 2,
             mix.deleteShare() / 2,
             0.2 * updateShare,
@@ -82,8 +85,7 @@ final class ChangePlanner {
         for (int index = 0; index < BATCH_SIZE; index++) {
             long bits = random.nextBits();
             Action action = ACTIONS[actionChoice.chooseIndex(bits)];
-            int tableIndex =
-                    action == Action.UPDATE_HOT ? Table.PARCEL.ordinal() : TABLE_CHOICE.chooseIndex(bits >>> 16);
+            int tableIndex = action == Action.UPDATE_HOT ? 0 : tableChoice.chooseIndex(bits >>> 16);
             RowPool pool = tables[tableIndex].getPool();
             // With this many recent rows, the batch's deletes cannot empty the ring.
             if (action != Action.UPDATE_HUB && pool.getRecentRowCount() <= BATCH_SIZE) {

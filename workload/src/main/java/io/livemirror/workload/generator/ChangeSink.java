@@ -1,5 +1,6 @@
 package io.livemirror.workload.generator;
 
+import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.Table;
 
 /** Receives the change log of one source, on one thread at a time. */
@@ -21,7 +22,7 @@ public interface ChangeSink {
 
     void beginTransaction(long sequence, long commitMicros);
 
-    /** Adds a change with the complete {@code row}, which is valid only during the call. Keys never change. */
+    /** Adds a change. {@code row} is valid only during the call. An update can have {@link Column#OMITTED} values, and never changes the key. */
     void addChange(ChangeType type, Table table, long[] row);
 
     void commitTransaction();

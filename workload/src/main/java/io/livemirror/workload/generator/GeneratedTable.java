@@ -15,8 +15,9 @@ public final class GeneratedTable {
     GeneratedTable(Workload workload, int sourceIndex, Table table) {
         this.table = table;
         this.rowFunction = RowDefinition.create(workload, sourceIndex, table);
-        double hotRowCount =
-                table == Table.PARCEL ? workload.mix().hotRowCount() * workload.getSourceShare(sourceIndex) : 0;
+        double hotRowCount = table == workload.kind().getLargeTables().getFirst()
+                ? workload.mix().hotRowCount() * workload.getSourceShare(sourceIndex)
+                : 0;
         this.pool = new RowPool((int) Math.ceil(hotRowCount));
     }
 

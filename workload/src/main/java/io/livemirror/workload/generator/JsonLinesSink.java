@@ -11,7 +11,7 @@ import java.util.Locale;
 /** Writes a source's change log in the JSON Lines format that {@code livemirror ingest} reads. */
 public final class JsonLinesSink implements ChangeSink {
     private final Writer writer;
-    // Generated names and values are ASCII without quotes or backslashes, so nothing needs escaping.
+    // Generated names and values are printable ASCII without backslashes, so only quotes need escaping.
     private final StringBuilder line = new StringBuilder();
 
     public JsonLinesSink(Writer writer) {
@@ -60,12 +60,17 @@ public final class JsonLinesSink implements ChangeSink {
     private void appendObject(String name, List<Column> columns, long[] row) {
         line.append(",\"").append(name).append("\":{");
         for (Column column : columns) {
+            if (row[column.index()] == Column.OMITTED) {
+                continue;
+            }
             String text = column.formatValue(row[column.index()]);
             String quote = text != null && column.isQuoted() ? "\"" : "";
             line.append(column.index() == 0 ? "\"" : ",\"")
                     .append(column.name())
                     .append("\":");
-            line.append(quote).append(text).append(quote);
+            line.append(quote)
+                    .append(text == null ? null : text.replace("\"", "\\\""))
+                    .append(quote);
         }
         line.append('}');
     }

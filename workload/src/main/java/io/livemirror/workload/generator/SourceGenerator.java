@@ -3,11 +3,12 @@ package io.livemirror.workload.generator;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Hashing;
 import io.livemirror.workload.model.HubLoads;
-import io.livemirror.workload.model.ParcelRows;
+import io.livemirror.workload.model.Hubs;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.WeightedChoice;
 import io.livemirror.workload.model.Workload;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -58,10 +59,10 @@ public final class SourceGenerator {
         this.workload = workload;
         this.sourceIndex = sourceIndex;
         this.random = new RandomStream(workload.getSourceSeed(sourceIndex));
-        this.tables = Table.LARGE_TABLES.stream()
+        this.tables = workload.kind().getLargeTables().stream()
                 .map(table -> new GeneratedTable(workload, sourceIndex, table))
                 .toArray(GeneratedTable[]::new);
-        this.planner = new ChangePlanner(workload.mix(), random, tables);
+        this.planner = new ChangePlanner(workload.kind(), workload.mix(), random, tables);
         this.preloadTransactionCount = 1 + workload.rowCount() / workload.sourceCount() / PRELOAD_TRANSACTION_ROW_COUNT;
         this.meanIntervalMicros = MEAN_SIZE * Timestamps.MICROS_PER_SECOND / workload.getSourceRate(sourceIndex);
         this.nextCommitMicros = workload.epochMicros() - PRELOAD_MICROS;
@@ -118,13 +119,26 @@ public final class SourceGenerator {
     }
 
     public GeneratedTable getTableState(Table table) {
-        return tables[table.ordinal()];
+        return tables[workload.kind().getLargeTables().indexOf(table)];
+    }
+
+    public long getRowCount(Table table) {
+        return switch (table) {
+            case HUB_LOAD -> HubLoads.HUB_COUNT;
+            case HUB -> Hubs.listRows(sourceIndex).size();
+            default ->
+                Arrays.stream(getTableState(table).getRowCountByCategory()).sum();
+        };
     }
 
     /** Passes each live row of {@code table} to {@code consumer}. A row is valid only during that call. */
     public void forEachRow(Table table, Consumer<long[]> consumer) {
         if (table == Table.HUB_LOAD) {
             IntStream.rangeClosed(1, HubLoads.HUB_COUNT).forEach(hubId -> consumer.accept(hubLoads.getRow(hubId)));
+            return;
+        }
+        if (table == Table.HUB) {
+            Hubs.listRows(sourceIndex).forEach(consumer);
             return;
         }
         GeneratedTable state = getTableState(table);
@@ -136,6 +150,12 @@ public final class SourceGenerator {
     }
 
     private void generatePreloadTransaction() {
+        if (sequence == 1 && workload.kind().getTables().contains(Table.HUB)) {
+            for (long[] hub : Hubs.listRows(sourceIndex)) {
+                changeCount++;
+                sink.addChange(ChangeType.INSERT, Table.HUB, hub);
+            }
+        }
         int[] parcelCountByHubId = new int[HubLoads.HUB_COUNT + 1];
         for (GeneratedTable table : tables) {
             long rowCount = workload.getPreloadedRowCount(table.getTable()) * sequence / preloadTransactionCount;
@@ -143,7 +163,7 @@ public final class SourceGenerator {
                 long state = table.getInsertedRowCount();
                 table.insertRow(state);
                 emitChange(ChangeType.INSERT, table, state);
-                parcelCountByHubId[findCountingHubId(table, state)]++;
+                parcelCountByHubId[table.getRowFunction().computeCountingHubId(state)]++;
             }
         }
         for (int hubId = 1; hubId <= HubLoads.HUB_COUNT; hubId++) {
@@ -182,7 +202,7 @@ public final class SourceGenerator {
             GeneratedTable table = planner.getTable();
             if (action == ChangePlanner.Action.UPDATE_HUB) {
                 applyPlannedHubUpdate();
-            } else if (table.getTable() == Table.PARCEL
+            } else if (table.getTable() == tables[0].getTable()
                     && changeCount - initialCount > maxSize - MAX_PARCEL_CHANGE_COUNT) {
                 planner.deferChange();
                 break;
@@ -229,15 +249,11 @@ public final class SourceGenerator {
     }
 
     private void adjustParcelCount(GeneratedTable table, long state, int delta) {
-        int hubId = findCountingHubId(table, state);
+        int hubId = table.getRowFunction().computeCountingHubId(state);
         if (hubId != 0) {
             requiredHubUpdateCount++;
             changeHub(ChangeType.UPDATE, hubId, delta);
         }
-    }
-
-    private static int findCountingHubId(GeneratedTable table, long state) {
-        return table.getRowFunction() instanceof ParcelRows parcels ? parcels.computeCountingHubId(state) : 0;
     }
 
     private void changeHub(ChangeType type, int hubId, int parcelCountDelta) {
@@ -249,7 +265,11 @@ public final class SourceGenerator {
     private void emitChange(ChangeType type, GeneratedTable table, long state) {
         changeCount++;
         if (sink != ChangeSink.DISCARD) {
-            table.getRowFunction().computeRow(state, row);
+            if (type == ChangeType.UPDATE) {
+                table.getRowFunction().computeUpdate(state, row);
+            } else {
+                table.getRowFunction().computeRow(state, row);
+            }
             sink.addChange(type, table.getTable(), row);
         }
     }

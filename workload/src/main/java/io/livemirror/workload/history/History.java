@@ -25,14 +25,14 @@ public record History(
         List<Acknowledgement> acknowledgements,
         List<FaultWindow> faults,
         long anomalyCount) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     /** Reads a file of gzip-compressed JSON. */
     public static History readFile(Path file) throws IOException {
         try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
             History history = new ObjectMapper().readValue(input, History.class);
-            if (history.formatVersion() != FORMAT_VERSION) {
-                throw new IOException("%s has formatVersion=%d, expected %d"
+            if (history.formatVersion() < 1 || history.formatVersion() > FORMAT_VERSION) {
+                throw new IOException("%s has formatVersion=%d, expected 1 to %d"
                         .formatted(file, history.formatVersion(), FORMAT_VERSION));
             }
             return history;

@@ -1,6 +1,5 @@
 package io.livemirror.workload.history;
 
-import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,12 +31,14 @@ public final class HistoryChecker {
 
     private void checkFinalState() {
         long tableCount = report.getCheckCount(Invariant.FINAL_STATE_MATCHES);
-        if (tableCount < Table.values().length) {
+        if (tableCount < history.workload().kind().getTables().size()) {
             report.recordCheck(
                     Invariant.FINAL_STATE_MATCHES,
                     false,
                     () -> "only %d of %d tables returned a checksum at the final snapshot"
-                            .formatted(tableCount, Table.values().length));
+                            .formatted(
+                                    tableCount,
+                                    history.workload().kind().getTables().size()));
         }
         report.recordCheck(
                 Invariant.APPLIED_EXACTLY_ONCE,

@@ -1,6 +1,8 @@
 package io.livemirror.workload.model;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -21,12 +23,27 @@ public record Column(
     /** Stands for SQL's null in a generated row. */
     public static final long NULL = Long.MIN_VALUE;
 
+    /** Stands for a value that an update does not carry. */
+    public static final long OMITTED = Long.MIN_VALUE + 1;
+
     static Column of(int index, String name, DataType type) {
         return new Column(index, name, type, false, null);
     }
 
     static Column ofText(int index, String name, TextEncoder textEncoder) {
         return new Column(index, name, DataType.TEXT, false, textEncoder);
+    }
+
+    static Column ofUuid(int index, String name) {
+        return new Column(index, name, DataType.UUID, false, RandomText::encodeUuid);
+    }
+
+    /** Returns the encoder of the bytes that the Java client takes for a value, or null if it takes a long. */
+    public @Nullable TextEncoder createClientEncoder() {
+        if (type.kind() == TypeKind.NUMERIC && type.getPhysicalType() == PhysicalType.BYTES) {
+            return (value, target) -> RandomText.appendBytes(Numeric.encodeUnscaled(value, type.scale()), target, 0);
+        }
+        return type.kind() == TypeKind.UUID ? RandomText::encodeBinaryUuid : textEncoder;
     }
 
     Column allowNulls() {

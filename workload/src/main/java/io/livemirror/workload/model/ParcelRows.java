@@ -98,14 +98,17 @@ public final class ParcelRows extends RowDefinition {
                 + CATEGORY_RADIX * SERVICE_LEVELS.chooseIndex(hashIdentity(state));
     }
 
-    /** Returns the id of the hub whose {@code parcel_count} includes the parcel with {@code state}, or 0. */
+    @Override
     public int computeCountingHubId(long state) {
-        long version = hashVersion(state);
+        return chooseCountingHubId(hashVersion(state));
+    }
+
+    static int chooseCountingHubId(long version) {
         return STATUSES.chooseIndex(version) == AT_HUB ? HubLoads.chooseHubId(version >>> 10) : 0;
     }
 
     /** Each step permutes the 60-bit integers, so codes look random and are unique. */
-    private static int encodeTrackingCode(long parcelId, byte[] target) {
+    static int encodeTrackingCode(long parcelId, byte[] target) {
         long code = (parcelId * Hashing.GOLDEN_GAMMA) & TRACKING_MASK;
         code = ((code ^ (code >>> 29)) * Hashing.GOLDEN_GAMMA) & TRACKING_MASK;
         code ^= code >>> 31;

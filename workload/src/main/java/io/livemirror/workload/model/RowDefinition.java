@@ -12,7 +12,8 @@ import java.util.List;
  * <p>Each row also has a category: its values in at most two low-cardinality columns. The generator counts rows per
  * category, which gives every query answer a total to be checked against.
  */
-public abstract sealed class RowDefinition permits ParcelRows, ScanEventRows, OrderRows {
+public abstract sealed class RowDefinition
+        permits ParcelRows, ScanEventRows, OrderRows, ShipmentRows, PaymentRows, TicketRows {
     /** The bound on the number of distinct values in a category column. */
     public static final int CATEGORY_RADIX = 8;
 
@@ -22,7 +23,7 @@ public abstract sealed class RowDefinition permits ParcelRows, ScanEventRows, Or
                     "IE", "RO", "HU", "GR", "SK", "HR", "BG", "LT"),
             WeightedChoice.createZipf(Vocabulary.RANDOM_BIT_COUNT, 24, 1));
 
-    private static final int ROW_NUMBER_BITS = 31;
+    static final int ROW_NUMBER_BITS = 31;
     private static final int TIME_UNIT_SHIFT = 4;
     private static final long HISTORY_MICROS = 30 * Timestamps.MICROS_PER_DAY;
     private static final long MAX_PRELOADED_UPDATE_DELAY_MICROS = 3 * Timestamps.MICROS_PER_DAY;
@@ -52,7 +53,11 @@ public abstract sealed class RowDefinition permits ParcelRows, ScanEventRows, Or
             case PARCEL -> new ParcelRows(workload, sourceIndex);
             case SCAN_EVENT -> new ScanEventRows(workload, sourceIndex);
             case ORDERS -> new OrderRows(workload, sourceIndex);
-            case HUB_LOAD -> throw new IllegalArgumentException("table=hub_load has no row function");
+            case SHIPMENT -> new ShipmentRows(workload, sourceIndex);
+            case PAYMENT -> new PaymentRows(workload, sourceIndex);
+            case TICKET -> new TicketRows(workload, sourceIndex);
+            case HUB_LOAD, HUB ->
+                throw new IllegalArgumentException("table=" + table.getName() + " has no row function");
         };
     }
 
@@ -62,18 +67,31 @@ public abstract sealed class RowDefinition permits ParcelRows, ScanEventRows, Or
             case PARCEL -> List.of(ParcelRows.STATUS, ParcelRows.SERVICE_LEVEL);
             case SCAN_EVENT -> List.of(ScanEventRows.EVENT_TYPE);
             case ORDERS -> List.of(OrderRows.STATUS, OrderRows.CHANNEL);
-            case HUB_LOAD -> List.of();
+            case SHIPMENT -> List.of(ShipmentRows.STATUS);
+            case PAYMENT -> List.of(PaymentRows.STATUS, PaymentRows.METHOD);
+            case TICKET -> List.of(TicketRows.STATUS, TicketRows.PRIORITY);
+            case HUB_LOAD, HUB -> List.of();
         };
     }
 
     /** Writes all columns of the row with {@code state} to {@code row}. */
     public abstract void computeRow(long state, long[] row);
 
+    /** Writes the values that the update to {@code state} carries to {@code row}. */
+    public void computeUpdate(long state, long[] row) {
+        computeRow(state, row);
+    }
+
+    /** Returns the id of the hub whose {@code parcel_count} includes the row with {@code state}, or 0. */
+    public int computeCountingHubId(long state) {
+        return 0;
+    }
+
     /** Returns the row's values in the category columns, as digits in {@link #CATEGORY_RADIX}. */
     public abstract int computeCategory(long state);
 
     /** Returns the state of the row with {@code state}, or with that row number, after a change at the given time. */
-    public final long createVersion(long state, long commitMicros) {
+    public long createVersion(long state, long commitMicros) {
         return getRowNumber(state) | ((((commitMicros - epochMicros) >> TIME_UNIT_SHIFT) + 1) << ROW_NUMBER_BITS);
     }
 

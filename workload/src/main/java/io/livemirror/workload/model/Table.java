@@ -9,12 +9,14 @@ public enum Table {
     PARCEL(ParcelRows.COLUMNS, 1, 0.5),
     SCAN_EVENT(ScanEventRows.COLUMNS, 2, 0.3),
     ORDERS(OrderRows.COLUMNS, 1, 0.2),
-    HUB_LOAD(HubLoads.COLUMNS, 1, 0);
+    HUB_LOAD(HubLoads.COLUMNS, 1, 0),
+    SHIPMENT(ShipmentRows.COLUMNS, 1, 3.0 / 9),
+    PAYMENT(PaymentRows.COLUMNS, 2, 4.0 / 9),
+    /** The large tables take 90% of all changes, so this one takes a fifth. */
+    TICKET(TicketRows.COLUMNS, 1, 2.0 / 9),
+    HUB(Hubs.COLUMNS, 1, 0);
 
-    /** The tables whose rows a {@link RowDefinition} defines, in ordinal order. */
-    public static final List<Table> LARGE_TABLES = List.of(PARCEL, SCAN_EVENT, ORDERS);
-
-    public static final int MAX_COLUMN_COUNT = 14;
+    public static final int MAX_COLUMN_COUNT = 30;
 
     @SuppressWarnings("ImmutableEnumChecker") // The list and its columns are immutable.
     private final List<Column> columns;

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 /** Converts the long that stands for a text value in a generated row to its bytes. */
 @FunctionalInterface
 public interface TextEncoder {
-    int MAX_LENGTH = 32;
+    int MAX_LENGTH = 512;
 
     /** Writes the ASCII text of {@code value} at the start of {@code target} and returns its length. */
     int encodeText(long value, byte[] target);

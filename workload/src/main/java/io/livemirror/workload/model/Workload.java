@@ -2,8 +2,8 @@ package io.livemirror.workload.model;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -16,7 +16,14 @@ import java.util.stream.Stream;
  * @param extraParcelCount how many of the {@code rowCount} rows are parcels before the tables share the rest
  */
 public record Workload(
-        long seed, int sourceCount, long rowCount, long rate, ChangeMix mix, long epochMicros, long extraParcelCount) {
+        long seed,
+        int sourceCount,
+        long rowCount,
+        long rate,
+        ChangeMix mix,
+        long epochMicros,
+        long extraParcelCount,
+        WorkloadKind kind) {
     /** With fewer sources, all commit at the same rate. */
     private static final int MIN_SKEWED_SOURCE_COUNT = 8;
 
@@ -24,6 +31,8 @@ public record Workload(
     private static final int BUSIEST_SOURCE_FACTOR = 4;
 
     public Workload {
+        // A history of format version 1 has no kind.
+        kind = Objects.requireNonNullElse(kind, WorkloadKind.DEFAULT);
         if (sourceCount < 1 || rowCount < 0 || rate < 0) {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -38,7 +47,7 @@ public record Workload(
     }
 
     public Workload(long seed, int sourceCount, long rowCount, long rate, ChangeMix mix, long epochMicros) {
-        this(seed, sourceCount, rowCount, rate, mix, epochMicros, 0);
+        this(seed, sourceCount, rowCount, rate, mix, epochMicros, 0, WorkloadKind.DEFAULT);
     }
 
     public static String formatSourceName(int sourceIndex) {
@@ -66,6 +75,11 @@ public record Workload(
         return rate * getSourceShare(sourceIndex);
     }
 
+    /** Returns when a source sends within each tick, as a fraction of the tick. */
+    public double getTickPhase(int sourceIndex) {
+        return kind == WorkloadKind.DIVERSE ? (double) sourceIndex / sourceCount : 0;
+    }
+
     public boolean hasBulkTransactions(int sourceIndex) {
         return sourceIndex == 0 && mix.bulkChangeCount() > 0;
     }
@@ -73,13 +87,14 @@ public record Workload(
     /** Returns the number of rows that each source preloads into a large table. */
     public long getPreloadedRowCount(Table table) {
         double sharedRowCount = (rowCount - extraParcelCount) * table.getRowShare();
-        return Math.round((sharedRowCount + (table == Table.PARCEL ? extraParcelCount : 0)) / sourceCount);
+        return Math.round(
+                (sharedRowCount + (table == kind.getLargeTables().getFirst() ? extraParcelCount : 0)) / sourceCount);
     }
 
     /** Returns the statements that create the tables and sources. */
     public List<String> formatSchemaStatements() {
         return Stream.concat(
-                        Arrays.stream(Table.values()).map(Table::formatCreateStatement),
+                        kind.getTables().stream().map(Table::formatCreateStatement),
                         IntStream.range(0, sourceCount).mapToObj(index -> "CREATE SOURCE " + formatSourceName(index)))
                 .toList();
     }

@@ -5,6 +5,7 @@ import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Vocabulary;
+import io.livemirror.workload.model.WorkloadKind;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -13,7 +14,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class DuckDbPeer implements Peer {
     @Override
     public void loadRows(List<SourceGenerator> sources) throws SQLException {
         List<String> statements = new ArrayList<>();
-        for (Table table : Table.values()) {
+        for (Table table : WorkloadKind.DEFAULT.getTables()) {
             String columns =
                     table.getColumns().stream().map(DuckDbPeer::formatColumn).collect(Collectors.joining(", "))
                             + ", _source smallint";
@@ -87,7 +87,7 @@ public final class DuckDbPeer implements Peer {
     /** DuckDB scans only an index of one column. */
     @Override
     public void createIndexes() throws SQLException {
-        for (Table table : Table.LARGE_TABLES) {
+        for (Table table : WorkloadKind.DEFAULT.getLargeTables()) {
             ResultReader.executeStatements(
                     database,
                     List.of("CREATE INDEX %1$s_key ON %1$s (%2$s)"
@@ -99,12 +99,12 @@ public final class DuckDbPeer implements Peer {
 
     @Override
     public StagedChanges stageChanges(NetChanges changes) {
-        List<String> deletes = Arrays.stream(Table.values())
+        List<String> deletes = WorkloadKind.DEFAULT.getTables().stream()
                 .flatMap(table -> formatDelete(table, changes.getChanges(table)).stream())
                 .toList();
         return connection -> {
             ResultReader.executeStatements(connection, deletes);
-            for (Table table : Table.values()) {
+            for (Table table : WorkloadKind.DEFAULT.getTables()) {
                 DuckDBAppender appender = getAppender(connection, table);
                 for (NetChanges.Change change : changes.getChanges(table)) {
                     if (!change.isDeleted()) {

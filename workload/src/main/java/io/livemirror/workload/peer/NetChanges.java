@@ -2,6 +2,7 @@ package io.livemirror.workload.peer;
 
 import io.livemirror.workload.generator.ChangeType;
 import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.WorkloadKind;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ public final class NetChanges {
     private record Key(int sourceIndex, long firstColumn, long secondColumn) {}
 
     private final List<Map<Key, Change>> changesByTable = Stream.<Map<Key, Change>>generate(HashMap::new)
-            .limit(Table.values().length)
+            .limit(WorkloadKind.DEFAULT.getTables().size())
             .toList();
 
     void addChange(int sourceIndex, ChangeType type, Table table, long[] row) {
@@ -27,7 +28,7 @@ public final class NetChanges {
 
     /** Moves the changes of {@code later} into this batch. */
     void drainChanges(NetChanges later) {
-        for (Table table : Table.values()) {
+        for (Table table : WorkloadKind.DEFAULT.getTables()) {
             later.changesByTable.get(table.ordinal()).forEach((key, change) -> mergeChange(table, key, change));
             later.changesByTable.get(table.ordinal()).clear();
         }

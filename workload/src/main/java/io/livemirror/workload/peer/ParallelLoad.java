@@ -3,6 +3,7 @@ package io.livemirror.workload.peer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.WorkloadKind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ final class ParallelLoad {
 
     private static void loadSource(Peer peer, int sourceIndex, TableLoader loader) {
         try (Connection connection = peer.openConnection()) {
-            for (Table table : Table.values()) {
+            for (Table table : WorkloadKind.DEFAULT.getTables()) {
                 loader.loadTable(connection, table, sourceIndex);
             }
         } catch (SQLException exception) {

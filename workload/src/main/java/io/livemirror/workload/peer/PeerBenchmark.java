@@ -13,6 +13,7 @@ import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
 import io.livemirror.workload.query.WorkloadQuery;
@@ -132,7 +133,7 @@ public final class PeerBenchmark {
             throws SQLException {
         int wrongAnswerCount = 0;
         for (QueryTemplate template : QueryTemplate.values()) {
-            if (template.getRole() != QueryRole.AUDIT
+            if ((template.getKind() == WorkloadKind.DEFAULT && template.getRole() != QueryRole.AUDIT)
                     || (template == QueryTemplate.CHECKSUM && peer instanceof PostgresPeer)) {
                 WorkloadQuery query = template.createQuery(0);
                 List<List<String>> rows = ResultReader.queryRows(connection, query.formatSql());

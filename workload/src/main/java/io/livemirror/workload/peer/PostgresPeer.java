@@ -4,6 +4,7 @@ import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.query.WorkloadQuery;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -12,7 +13,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -56,7 +56,7 @@ public final class PostgresPeer implements Peer {
 
     @Override
     public void loadRows(List<SourceGenerator> sources) throws SQLException {
-        executeStatements(Arrays.stream(Table.values())
+        executeStatements(WorkloadKind.DEFAULT.getTables().stream()
                 .map(table -> "CREATE TABLE %s (%s, _source smallint) WITH (fillfactor = %d)"
                         .formatted(table.getName(), table.formatColumnDefinitions(), table == Table.HUB_LOAD ? 50 : 90))
                 .toList());
@@ -68,7 +68,7 @@ public final class PostgresPeer implements Peer {
 
     @Override
     public void createIndexes() throws SQLException {
-        executeStatements(Arrays.stream(Table.values())
+        executeStatements(WorkloadKind.DEFAULT.getTables().stream()
                 .flatMap(table -> Stream.of(
                         "ALTER TABLE %s ADD PRIMARY KEY (_source, %s)"
                                 .formatted(table.getName(), table.formatKeyColumnNames()),
@@ -85,7 +85,7 @@ public final class PostgresPeer implements Peer {
     public StagedChanges stageChanges(NetChanges changes) {
         List<String> statements = new ArrayList<>();
         List<String> arrays = new ArrayList<>();
-        for (Table table : Table.values()) {
+        for (Table table : WorkloadKind.DEFAULT.getTables()) {
             Map<Boolean, List<NetChanges.Change>> byDeletion =
                     changes.getChanges(table).stream().collect(Collectors.partitioningBy(NetChanges.Change::isDeleted));
             String keys = "_source, " + table.formatKeyColumnNames();

@@ -4,8 +4,17 @@ import io.livemirror.workload.generator.SourceGenerator;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A filtered and grouped aggregate of one table. Its invariant is the sum of the groups' row counts. */
-record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> measures) implements WorkloadQuery {
+/**
+ * A filtered and grouped aggregate of one table. Its invariant is the sum of the groups' row counts.
+ *
+ * @param joinClause joins each row to exactly one row of a small table, or is empty
+ */
+record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> measures, String joinClause)
+        implements WorkloadQuery {
+    AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> measures) {
+        this(selection, keys, measures, "");
+    }
+
     @Override
     public String formatSql() {
         String keyList = keys.stream().map(GroupKey::sql).collect(Collectors.joining(", "));
@@ -16,7 +25,7 @@ record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> me
                                 .map(measure -> ", " + measure.formatSql())
                                 .collect(Collectors.joining()),
                         selectsCurrentTime() ? ", now()" : "",
-                        selection.table().getName(),
+                        selection.table().getName() + joinClause,
                         selection.formatCondition(""),
                         keyList);
     }

@@ -3,7 +3,6 @@ package io.livemirror.workload.query;
 import io.livemirror.execution.function.TextHash;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
-import io.livemirror.workload.model.HubLoads;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.TextEncoder;
 import java.util.List;
@@ -34,7 +33,7 @@ record ChecksumQuery(Table table) implements SummingQuery {
 
     @Override
     public long[] computeExpectedTotals(SourceGenerator source) {
-        return new long[] {table == Table.HUB_LOAD ? HubLoads.HUB_COUNT : new Selection(table).countCandidates(source)};
+        return new long[] {source.getRowCount(table)};
     }
 
     @Override
@@ -71,6 +70,7 @@ record ChecksumQuery(Table table) implements SummingQuery {
     private static String formatIntegerValue(Column column) {
         return switch (column.type().kind()) {
             case TEXT -> "hashtext(" + column.name() + ")";
+            case UUID, JSONB -> "hashtext(" + column.name() + "::text)";
             case BOOLEAN -> column.name() + "::integer";
             case NUMERIC ->
                 column.name() + " * " + Math.powExact(10, column.type().scale());

@@ -4,8 +4,11 @@ import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The reference implementation of grouping by one or two keys, with {@code count(*)} and other measures. */
@@ -49,22 +52,49 @@ final class ExpectedGroups {
     /** Returns one row per group: the keys, the row count and the measures. */
     synchronized List<List<String>> formatRows() {
         List<List<String>> rows = new ArrayList<>();
-        groups.forEachLong((codes, group) -> {
-            List<String> row = new ArrayList<>();
-            for (int index = 0; index < keys.size(); index++) {
-                row.add(keys.get(index).formatCode((codes >>> (index * CODE_BITS)) & ((1L << CODE_BITS) - 1)));
-            }
-            row.add(Long.toString(group[measures.length]));
-            for (int index = 0; index < measures.length; index++) {
-                row.add(WorkloadQuery.formatValue(measures[index].column(), group[index]));
-            }
-            rows.add(row);
-        });
+        groups.forEachLong((codes, group) -> rows.add(formatRow(codes, group)));
         return rows;
+    }
+
+    /** Returns the rows of the {@code limit} groups with the highest first measure, and then the highest row count. */
+    synchronized List<List<String>> formatTopRows(int limit) {
+        Comparator<Long> order = Comparator.<Long>comparingLong(codes -> findGroup(codes)[0])
+                .thenComparingLong(codes -> findGroup(codes)[measures.length])
+                .thenComparing(keys.getFirst()::formatCode, Comparator.reverseOrder());
+        PriorityQueue<Long> topCodes = new PriorityQueue<>(order);
+        groups.forEachLong((codes, _) -> {
+            if (topCodes.size() < limit || order.compare(codes, topCodes.element()) > 0) {
+                topCodes.add(codes);
+            }
+            if (topCodes.size() > limit) {
+                topCodes.remove();
+            }
+        });
+        return topCodes.stream()
+                .sorted(order.reversed())
+                .map(codes -> formatRow(codes, findGroup(codes)))
+                .toList();
+    }
+
+    private List<String> formatRow(long codes, long[] group) {
+        List<String> row = new ArrayList<>();
+        for (int index = 0; index < keys.size(); index++) {
+            row.add(keys.get(index).formatCode((codes >>> (index * CODE_BITS)) & ((1L << CODE_BITS) - 1)));
+        }
+        row.add(Long.toString(group[measures.length]));
+        for (int index = 0; index < measures.length; index++) {
+            row.add(WorkloadQuery.formatValue(measures[index].column(), group[index]));
+        }
+        return row;
     }
 
     /** Returns an evaluation that fills one such table per source with {@code scan}, and merges them into this one. */
     WorkloadQuery.Evaluation createEvaluation(BiConsumer<SourceGenerator, ExpectedGroups> scan) {
+        return createEvaluation(scan, ExpectedGroups::formatRows);
+    }
+
+    WorkloadQuery.Evaluation createEvaluation(
+            BiConsumer<SourceGenerator, ExpectedGroups> scan, Function<ExpectedGroups, List<List<String>>> formatter) {
         return new WorkloadQuery.Evaluation() {
             @Override
             public void addSource(SourceGenerator source) {
@@ -75,7 +105,7 @@ final class ExpectedGroups {
 
             @Override
             public List<List<String>> getRows() {
-                return formatRows();
+                return formatter.apply(ExpectedGroups.this);
             }
         };
     }

@@ -14,6 +14,10 @@ record GroupKey(String sql, Column column, long unit) {
         return new GroupKey("date_trunc('day', " + column.name() + ")", column, Timestamps.MICROS_PER_DAY);
     }
 
+    static GroupKey ofHour(Column column) {
+        return new GroupKey("date_trunc('hour', " + column.name() + ")", column, 60 * Timestamps.MICROS_PER_MINUTE);
+    }
+
     long computeCode(long[] row) {
         return row[column.index()] / unit;
     }

@@ -2,20 +2,22 @@ package io.livemirror.workload.query;
 
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.HubLoads;
+import io.livemirror.workload.model.Table;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Each hub's counter beside its count of parcels. The two are equal unless a snapshot tears a transaction. */
-record HubReconciliationQuery(int firstHubId, int lastHubId) implements WorkloadQuery {
+record HubReconciliationQuery(Table table, int firstHubId, int lastHubId) implements WorkloadQuery {
     @Override
     public String formatSql() {
         String hubs = Filter.matchRange(HubLoads.HUB_ID, firstHubId, lastHubId).sql();
         return "SELECT l.hub_id, l.recorded_count, coalesce(p.parcel_count, 0)"
                 + " FROM (SELECT hub_id, sum(parcel_count) AS recorded_count FROM hub_load WHERE " + hubs
                 + " GROUP BY hub_id) l"
-                + " LEFT JOIN (SELECT hub_id, count(*) AS parcel_count FROM parcel WHERE status = 'at_hub' AND " + hubs
+                + " LEFT JOIN (SELECT hub_id, count(*) AS parcel_count FROM " + table.getName()
+                + " WHERE status = 'at_hub' AND " + hubs
                 + " GROUP BY hub_id) p ON p.hub_id = l.hub_id";
     }
 

@@ -3,10 +3,16 @@ package io.livemirror.workload.query;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.Hashing;
 import io.livemirror.workload.model.HubLoads;
+import io.livemirror.workload.model.Hubs;
 import io.livemirror.workload.model.OrderRows;
 import io.livemirror.workload.model.ParcelRows;
+import io.livemirror.workload.model.PaymentRows;
+import io.livemirror.workload.model.RandomText;
 import io.livemirror.workload.model.ScanEventRows;
+import io.livemirror.workload.model.ShipmentRows;
 import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.TicketRows;
+import io.livemirror.workload.model.WorkloadKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +37,19 @@ public enum QueryTemplate {
     PARCELS_BY_CHANNEL(QueryRole.ANALYST),
     TOP_PARCELS(QueryRole.ANALYST),
     CHECKSUM(QueryRole.AUDIT),
-    EXPORT(QueryRole.AUDIT);
+    EXPORT(QueryRole.AUDIT),
+    SHIPMENTS_BY_REGION(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    MERCHANTS_BY_METHOD(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    RESPONSE_PERCENTILE(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    REVENUE_BY_HOUR(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    TOP_MERCHANTS(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    NEWEST_TICKETS(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    REFUNDS_BY_PLAN(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    SHIPMENT_RECONCILIATION(QueryRole.DASHBOARD, WorkloadKind.DIVERSE),
+    TOP_CUSTOMERS(QueryRole.ANALYST, WorkloadKind.DIVERSE),
+    TICKETS_BY_SERVICE(QueryRole.ANALYST, WorkloadKind.DIVERSE),
+    HEAVIEST_BY_COURIER(QueryRole.ANALYST, WorkloadKind.DIVERSE),
+    TICKET_SEARCH(QueryRole.ANALYST, WorkloadKind.DIVERSE);
 
     public static final int PARAMETER_SET_COUNT = 5;
 
@@ -41,13 +59,26 @@ public enum QueryTemplate {
     private static final long[] RECENT_SECONDS = {86_400, 3_600, 604_800, 21_600, 172_800};
 
     private final QueryRole role;
+    private final WorkloadKind kind;
 
     QueryTemplate(QueryRole role) {
-        this.role = role;
+        this(role, WorkloadKind.DEFAULT);
     }
 
-    public static List<QueryTemplate> listByRole(QueryRole role) {
-        return Arrays.stream(values()).filter(template -> template.role == role).toList();
+    QueryTemplate(QueryRole role, WorkloadKind kind) {
+        this.role = role;
+        this.kind = kind;
+    }
+
+    /** Lists the dashboards or the analysts' scans of a workload. All workloads share the probe and the checksum. */
+    public static List<QueryTemplate> listByRole(WorkloadKind kind, QueryRole role) {
+        return Arrays.stream(values())
+                .filter(template -> template.kind == kind && template.role == role)
+                .toList();
+    }
+
+    public WorkloadKind getKind() {
+        return kind;
     }
 
     public QueryRole getRole() {
@@ -82,8 +113,9 @@ public enum QueryTemplate {
                         new Selection(Table.PARCEL, Filter.matchValue(ParcelRows.STATUS, index + 1)),
                         groupBy(ParcelRows.DESTINATION_COUNTRY),
                         List.of(Measure.ofSum(ParcelRows.DECLARED_VALUE)));
-            case HUB_RECONCILIATION ->
+            case HUB_RECONCILIATION, SHIPMENT_RECONCILIATION ->
                 new HubReconciliationQuery(
+                        kind.getLargeTables().getFirst(),
                         index * HubLoads.HUB_COUNT / PARAMETER_SET_COUNT + 1,
                         (index + 1) * HubLoads.HUB_COUNT / PARAMETER_SET_COUNT);
             case ORDERS_BY_STATUS ->
@@ -130,12 +162,72 @@ public enum QueryTemplate {
                         List.of(Measure.ofSum(ScanEventRows.DWELL_SECONDS)));
             case PARCELS_BY_CHANNEL -> createJoin(bits);
             case TOP_PARCELS ->
-                new TopParcelsQuery(new Selection(
-                        Table.PARCEL,
-                        chooseRange(ParcelRows.WEIGHT_KG, ParcelRows.MAX_WEIGHT_GRAMS, bits),
-                        Filter.matchNonNull(ParcelRows.DECLARED_VALUE)));
+                new TopRowsQuery(
+                        new Selection(
+                                Table.PARCEL,
+                                chooseRange(ParcelRows.WEIGHT_KG, ParcelRows.MAX_WEIGHT_GRAMS, bits),
+                                Filter.matchNonNull(ParcelRows.DECLARED_VALUE)),
+                        List.of(ParcelRows.PARCEL_ID, ParcelRows.TRACKING_CODE, ParcelRows.DECLARED_VALUE));
             case CHECKSUM -> new ChecksumQuery(Table.values()[index]);
             case EXPORT -> new ExportQuery(index);
+            case SHIPMENTS_BY_REGION ->
+                new AggregateQuery(
+                        new Selection(Table.SHIPMENT, Filter.matchValue(ShipmentRows.STATUS, index)),
+                        List.of(new GroupKey("region", ShipmentRows.REGION, Hubs.HUBS_PER_REGION)),
+                        List.of(Measure.ofSum(ShipmentRows.WEIGHT_GRAMS)),
+                        " JOIN hub USING (hub_id)");
+            case MERCHANTS_BY_METHOD ->
+                DistributionQuery.countDistinct(
+                        new Selection(Table.PAYMENT, Filter.matchValue(PaymentRows.STATUS, index)),
+                        PaymentRows.METHOD,
+                        PaymentRows.MERCHANT_ID);
+            case RESPONSE_PERCENTILE ->
+                DistributionQuery.computePercentile(
+                        new Selection(Table.TICKET, Filter.matchValue(TicketRows.STATUS, index)),
+                        TicketRows.PRIORITY,
+                        TicketRows.RESPONSE_SECONDS,
+                        0.95);
+            case REVENUE_BY_HOUR ->
+                new AggregateQuery(
+                        new Selection(Table.PAYMENT, Filter.matchValue(PaymentRows.METHOD, index)),
+                        List.of(GroupKey.ofHour(PaymentRows.PAID_AT)),
+                        List.of(Measure.ofSum(PaymentRows.AMOUNT)));
+            case TOP_MERCHANTS ->
+                new TopGroupsQuery(
+                        new Selection(Table.PAYMENT, Filter.matchValue(PaymentRows.METHOD, index)),
+                        PaymentRows.MERCHANT_ID,
+                        PaymentRows.AMOUNT);
+            case NEWEST_TICKETS ->
+                new TopRowsQuery(
+                        new Selection(Table.TICKET, Filter.matchValue(TicketRows.PRIORITY, index)),
+                        List.of(
+                                TicketRows.TICKET_NUMBER,
+                                TicketRows.TICKET_ID,
+                                TicketRows.STATUS,
+                                TicketRows.SUBJECT,
+                                TicketRows.CREATED_AT));
+            case REFUNDS_BY_PLAN ->
+                new AggregateQuery(
+                        new Selection(Table.TICKET, Filter.matchValue(TicketRows.STATUS, index)),
+                        List.of(new GroupKey(TicketRows.PLAN.name(), TicketRows.PLAN, RandomText.PLAN_UNIT)),
+                        List.of(Measure.ofSum(TicketRows.REFUND_AMOUNT)));
+            case TOP_CUSTOMERS ->
+                new TopGroupsQuery(
+                        new Selection(
+                                Table.PAYMENT,
+                                chooseUniformRange(PaymentRows.TERMINAL_ID, PaymentRows.TERMINAL_COUNT, bits)),
+                        PaymentRows.CUSTOMER_ID,
+                        PaymentRows.AMOUNT);
+            case TICKETS_BY_SERVICE ->
+                new CrossSourceJoinQuery(
+                        chooseShipments(bits), new Selection(Table.TICKET, chooseProducts(Hashing.mixBits(bits))));
+            case HEAVIEST_BY_COURIER ->
+                DistributionQuery.sumByRank(chooseShipments(bits), ShipmentRows.COURIER_ID, ShipmentRows.WEIGHT_GRAMS);
+            case TICKET_SEARCH ->
+                new AggregateQuery(
+                        new Selection(Table.TICKET, chooseProducts(bits), choosePattern(Hashing.mixBits(bits))),
+                        groupBy(TicketRows.CHANNEL),
+                        List.of(Measure.ofSum(TicketRows.REFUND_AMOUNT)));
         };
     }
 
@@ -147,6 +239,30 @@ public enum QueryTemplate {
     private static Filter chooseRange(Column column, int bound, long bits) {
         long minimum = Hashing.toUniform(bits, bound / 5);
         return Filter.matchRange(column, minimum, minimum + bound / 8 + Hashing.toUniform(bits >>> 32, bound / 4));
+    }
+
+    /** Returns a range that selects 10.5% to 14.5% of a uniform column whose values are below {@code bound}. */
+    private static Filter chooseUniformRange(Column column, int bound, long bits) {
+        long minimum = Hashing.toUniform(bits, bound * 85L / 100);
+        return Filter.matchRange(
+                column, minimum, minimum + bound * 105L / 1000 + Hashing.toUniform(bits >>> 32, bound / 25));
+    }
+
+    private static Selection chooseShipments(long bits) {
+        return new Selection(
+                Table.SHIPMENT, chooseUniformRange(ShipmentRows.SENDER_ID, ShipmentRows.SENDER_COUNT, bits));
+    }
+
+    private static Filter chooseProducts(long bits) {
+        return chooseUniformRange(TicketRows.PRODUCT_ID, TicketRows.PRODUCT_COUNT, bits);
+    }
+
+    /** Matches either of two common words before a word with one of two endings. */
+    private static Filter choosePattern(long bits) {
+        return Filter.matchPattern(
+                TicketRows.DESCRIPTION,
+                "(%s|%s) [a-z]+(ng|ly)[ .]"
+                        .formatted(RandomText.getWord(bits & 127), RandomText.getWord((bits >>> 32) & 127)));
     }
 
     /** Joins the orders of 2% of the customers with the parcels in one of the five most common statuses. */

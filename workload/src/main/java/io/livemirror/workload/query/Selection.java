@@ -7,7 +7,9 @@ import io.livemirror.workload.model.Table;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The rows of a table that pass all of some filters. */
 record Selection(Table table, List<Filter> filters) {
@@ -34,6 +36,12 @@ record Selection(Table table, List<Filter> filters) {
             }
             consumer.accept(row);
         });
+    }
+
+    long[] mapRows(SourceGenerator source, long nowMicros, ToLongFunction<long[]> mapper) {
+        LongStream.Builder results = LongStream.builder();
+        forEachRow(source, nowMicros, row -> results.add(mapper.applyAsLong(row)));
+        return results.build().toArray();
     }
 
     /** Returns whether {@link #countCandidates} is the exact number of selected rows. */

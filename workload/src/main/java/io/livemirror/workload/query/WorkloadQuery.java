@@ -2,8 +2,10 @@ package io.livemirror.workload.query;
 
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * A statement and two ways to check its answer. Every answer is reduced to a few totals, which the generator's counters
@@ -50,6 +52,13 @@ public interface WorkloadQuery {
 
     static String formatValue(Column column, long value) {
         return Objects.requireNonNullElse(column.formatValue(value), NULL_TEXT);
+    }
+
+    /** Returns the number of rows that are beyond {@code limit}, or not strictly after their predecessor in {@code order}. */
+    static long countMisorderedRows(List<List<String>> rows, Comparator<List<String>> order, int limit) {
+        return IntStream.range(1, rows.size())
+                .filter(index -> index >= limit || order.compare(rows.get(index - 1), rows.get(index)) >= 0)
+                .count();
     }
 
     /** Returns the sum of an integer column of an answer, ignoring nulls. */

@@ -199,7 +199,7 @@ final class FaultInjector {
         nodes.start(Objects.requireNonNull(nodes.findOptions()));
         awaitFirstAnswer(startMicros);
         redelivery.reconnectSources();
-        for (Table table : Table.values()) {
+        for (Table table : run.getWorkload().kind().getTables()) {
             if (!run.auditTable(table, table.ordinal(), savedMicros)) {
                 throw new LivemirrorException(
                         SqlState.SYSTEM_ERROR,

@@ -42,6 +42,11 @@ public class MapMirror implements ChangeSink {
                         .put(
                                 getKey(table, row),
                                 Arrays.copyOf(row, table.getColumns().size()));
+        if (type == ChangeType.UPDATE && oldRow != null) {
+            Arrays.setAll(
+                    getRows(table).get(getKey(table, row)),
+                    index -> row[index] == Column.OMITTED ? oldRow[index] : row[index]);
+        }
         anomalyCount += (oldRow == null) == (type == ChangeType.INSERT) ? 0 : 1;
     }
 

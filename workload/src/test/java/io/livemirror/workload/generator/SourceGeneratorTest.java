@@ -9,6 +9,7 @@ import io.livemirror.workload.model.ParcelRows;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,8 @@ class SourceGeneratorTest {
 
     /** Counts changes, and asserts the hub invariant and the absence of anomalies at each commit. */
     private static final class MirrorSink extends MapMirror {
-        private final long[][] changeCounts = new long[Table.values().length][ChangeType.values().length];
+        private final long[][] changeCounts =
+                new long[WorkloadKind.DEFAULT.getTables().size()][ChangeType.values().length];
         private final long[] parcelCountByHub = new long[HubLoads.HUB_COUNT + 1];
         private final long[] recordedCountByHub = new long[HubLoads.HUB_COUNT + 1];
         private final List<Integer> sizes = new ArrayList<>();
@@ -94,7 +96,7 @@ class SourceGeneratorTest {
         assertThat(ordinarySizes.getMin()).isEqualTo(1);
         assertThat(ordinarySizes.getMax()).isEqualTo(12);
         assertThat(ordinarySizes.getAverage()).isCloseTo(4, within(0.03));
-        for (Table table : Table.values()) {
+        for (Table table : WorkloadKind.DEFAULT.getTables()) {
             Map<List<Long>, long[]> rows = sink.getRows(table);
             int columnCount = table.getColumns().size();
             generator.forEachRow(
@@ -128,8 +130,8 @@ class SourceGeneratorTest {
 
     @Test
     void preloadsExtraParcelsBeforeTheTablesShareTheRest() {
-        Workload workload = new Workload(1, 2, 10_000, 100, ChangeMix.DEFAULT, EPOCH, 8_000);
-        assertThat(Table.LARGE_TABLES.stream().map(workload::getPreloadedRowCount))
+        Workload workload = new Workload(1, 2, 10_000, 100, ChangeMix.DEFAULT, EPOCH, 8_000, WorkloadKind.DEFAULT);
+        assertThat(WorkloadKind.DEFAULT.getLargeTables().stream().map(workload::getPreloadedRowCount))
                 .containsExactly(4_500L, 300L, 200L);
     }
 

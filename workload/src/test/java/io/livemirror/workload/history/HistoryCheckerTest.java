@@ -11,6 +11,7 @@ import io.livemirror.workload.model.ParcelRows;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.query.QueryTemplate;
 import io.livemirror.workload.query.WorkloadQuery;
 import java.io.IOException;
@@ -168,7 +169,7 @@ class HistoryCheckerTest {
                         createObservation(QueryTemplate.PARCELS_BY_STATUS, serviceLevel, 0, micros, totals, null));
             }
         }
-        for (Table table : Table.values()) {
+        for (Table table : WorkloadKind.DEFAULT.getTables()) {
             WorkloadQuery.Evaluation checksum =
                     QueryTemplate.CHECKSUM.createQuery(table.ordinal()).createEvaluation(END);
             checksum.addSource(generator);

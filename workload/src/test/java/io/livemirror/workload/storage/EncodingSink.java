@@ -3,12 +3,11 @@ package io.livemirror.workload.storage;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
-import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.workload.driver.RowBinder;
 import io.livemirror.workload.generator.ChangeSink;
 import io.livemirror.workload.generator.ChangeType;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.Table;
-import io.livemirror.workload.model.TextEncoder;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,8 +17,10 @@ final class EncodingSink implements ChangeSink {
             Arrays.stream(Table.values()).map(EncodingSink::createSchema).toList();
 
     private final ChangeBatchBuilder builder;
-    private final List<ChangeRow> rows = SCHEMAS.stream().map(ChangeRow::new).toList();
-    private final byte[][] texts = new byte[Table.MAX_COLUMN_COUNT][TextEncoder.MAX_LENGTH];
+
+    private final List<RowBinder> binders = Arrays.stream(Table.values())
+            .map(table -> new RowBinder(table, SCHEMAS.get(table.ordinal())))
+            .toList();
 
     EncodingSink(ChangeBatchBuilder.BatchConsumer consumer) {
         builder = new ChangeBatchBuilder(0, consumer);
@@ -41,21 +42,11 @@ final class EncodingSink implements ChangeSink {
 
     @Override
     public void addChange(ChangeType type, Table table, long[] values) {
-        ChangeRow row = rows.get(table.ordinal());
-        for (Column column : type == ChangeType.DELETE ? table.getKeyColumns() : table.getColumns()) {
-            int index = column.index();
-            if (values[index] == Column.NULL) {
-                row.setNull(index);
-            } else if (column.textEncoder() == null) {
-                row.setLong(index, values[index]);
-            } else {
-                row.setBytes(index, texts[index], 0, column.textEncoder().encodeText(values[index], texts[index]));
-            }
-        }
+        RowBinder binder = binders.get(table.ordinal());
         switch (type) {
-            case INSERT -> builder.insert(row);
-            case UPDATE -> builder.update(row);
-            case DELETE -> builder.delete(row);
+            case INSERT -> builder.insert(binder.bindValues(values));
+            case UPDATE -> builder.update(binder.bindValues(values));
+            case DELETE -> builder.delete(binder.bindKey(values));
         }
     }
 

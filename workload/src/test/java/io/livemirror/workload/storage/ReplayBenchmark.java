@@ -20,6 +20,7 @@ import io.livemirror.storage.object.ObjectName;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -39,7 +40,7 @@ import org.HdrHistogram.Histogram;
  * simulated time at 73,000 changes a second per source. Arguments: sources, preloaded rows, simulated seconds.
  */
 public final class ReplayBenchmark implements Clock {
-    private static final long SOURCE_RATE = 73_000;
+    private static final long SOURCE_RATE = Long.getLong("sourceRate", 73_000);
     private static final int NODE_REPLICA_COUNT = 32;
     /** What a default node has for each of its replicas. */
     private static final long REPLICA_MEMORY_BYTES = 57 << 20;
@@ -72,8 +73,15 @@ public final class ReplayBenchmark implements Clock {
                 new DirectoryObjectStore(directory.resolve("objects")),
                 this,
                 backgroundTasks::add);
-        Workload workload =
-                new Workload(1, sourceCount, rowCount, SOURCE_RATE * sourceCount, ChangeMix.DEFAULT, EPOCH_MICROS);
+        Workload workload = new Workload(
+                1,
+                sourceCount,
+                rowCount,
+                SOURCE_RATE * sourceCount,
+                ChangeMix.DEFAULT,
+                EPOCH_MICROS,
+                0,
+                Boolean.getBoolean("diverse") ? WorkloadKind.DIVERSE : WorkloadKind.DEFAULT);
         for (int index = 0; index < sourceCount; index++) {
             sources.add(new Source(workload, index));
         }
