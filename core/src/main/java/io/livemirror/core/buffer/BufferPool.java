@@ -1,5 +1,7 @@
 package io.livemirror.core.buffer;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.memory.NativeMemory;
 import java.util.EnumMap;
@@ -34,6 +36,7 @@ public final class BufferPool {
     private static final int SECOND_CHANCE_SWEEP_COUNT = 4;
 
     private static final int MAX_SWEEP_COUNT = 32;
+    private static final long ALLOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final long segmentBytes;
     private final LongSupplier capacitySupplier;
@@ -104,7 +107,7 @@ public final class BufferPool {
         return Objects.requireNonNull(states.get(region));
     }
 
-    /** Never fails: while all buffers are pinned, the pool exceeds its capacity by the column reads in progress. */
+    /** While all buffers are pinned, queries take the pool above its capacity by at most one allocation. */
     public BufferAllocation allocateBytes(Region region, long byteCount) {
         loadedBytes.add(byteCount);
         BufferAllocation allocation = byteCount <= getMaxPooledBytes() ? tryAppend(region, byteCount) : null;
@@ -218,16 +221,30 @@ public final class BufferPool {
                 || (region == Region.TRANSIENT && exceedsShare(region, Math.min(addedBytes, segmentBytes)));
     }
 
+    /** A query waits while the pool is above its capacity. Replay and maintenance have few threads, and never wait. */
     private BufferAllocation allocateDedicated(Region region, long byteCount) {
-        // The memory is counted first, so that concurrent callers do not take the same room. It is not touched yet.
-        PoolSegment segment = queues.addDedicatedSegment(region, byteCount);
-        long maxSweepCount = MAX_SWEEP_COUNT + byteCount / getMaxPooledBytes();
-        for (int sweepCount = 0; sweepCount < maxSweepCount && needsEviction(region, 0); sweepCount++) {
-            releaseIfEmpty(sweepOldest(region, sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : 0, false));
+        boolean isQuery = IoClass.getCurrent() == IoClass.FRESH_QUERY || IoClass.getCurrent() == IoClass.SCAN;
+        long startNanos = System.nanoTime();
+        while (true) {
+            long maxSweepCount = MAX_SWEEP_COUNT + byteCount / getMaxPooledBytes();
+            for (int sweepCount = 0; sweepCount < maxSweepCount && needsEviction(region, byteCount); sweepCount++) {
+                releaseIfEmpty(sweepOldest(region, sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : 0, false));
+            }
+            PoolSegment segment =
+                    queues.tryAddDedicatedSegment(region, byteCount, isQuery ? getCapacityBytes() : Long.MAX_VALUE);
+            if (segment != null) {
+                BufferAllocation allocation = segment.allocateBytes(byteCount);
+                segment.removeUser();
+                return allocation;
+            }
+            if (System.nanoTime() - startNanos > ALLOCATION_TIMEOUT_NANOS) {
+                throw new LivemirrorException(
+                        SqlState.OUT_OF_MEMORY,
+                        "a block of %d bytes does not fit the buffer pool, whose %d bytes running queries are using; raise memory"
+                                .formatted(byteCount, getCapacityBytes()));
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
-        BufferAllocation allocation = segment.allocateBytes(byteCount);
-        segment.removeUser();
-        return allocation;
     }
 
     private void releaseIfEmpty(@Nullable PoolSegment claimed) {

@@ -78,8 +78,11 @@ final class SegmentQueues {
         return baseAddress;
     }
 
-    /** Returns a claimed segment for one allocation. */
-    PoolSegment addDedicatedSegment(Region region, long byteCount) {
+    /** Returns a claimed segment for one allocation, or null if the pool is already above {@code capacityBytes}. */
+    synchronized @Nullable PoolSegment tryAddDedicatedSegment(Region region, long byteCount, long capacityBytes) {
+        if (getTotalBytes() > capacityBytes) {
+            return null;
+        }
         long allocation = NativeMemory.allocateBytes(byteCount + NativeMemory.OS_PAGE_BYTES);
         long address = (allocation + NativeMemory.OS_PAGE_BYTES - 1) & -NativeMemory.OS_PAGE_BYTES;
         return moveToEnd(new PoolSegment(address, byteCount, allocation), region);

@@ -7,8 +7,10 @@ import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.PagedRange;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.NativeMemory;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Random;
@@ -55,7 +57,8 @@ class BufferPoolTest {
                 .toList();
         readers.forEach(CompletableFuture::join);
         assertThat(pool.getLoadedBytes()).isGreaterThan(10L * POOL_BYTES);
-        assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(POOL_BYTES);
+        // Each reader can have added a large buffer to the same free room.
+        assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(POOL_BYTES + readers.size() * 50_000L);
     }
 
     @Test
@@ -86,6 +89,22 @@ class BufferPoolTest {
         capacityBytes.set(POOL_BYTES / 4);
         IntStream.range(0, 1_000).forEach(_ -> pool.releaseExcess());
         assertThat(pool.getUsedBytes()).isBetween(POOL_BYTES / 8L, POOL_BYTES / 4L);
+    }
+
+    @Test
+    void queryIsRefusedWhilePinnedBuffersExceedTheCapacity() throws IOException {
+        BufferTable table = new BufferTable(1);
+        IoClass.Action load = () -> {
+            try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.COLUMNS, POOL_BYTES + 1)) {
+                allocation.publishAndPin(table, 0, allocation.getMemory());
+            }
+        };
+        IoClass.SCAN.runAction(load);
+        assertThatThrownBy(() -> IoClass.SCAN.runAction(load)).hasMessageContaining("does not fit the buffer pool");
+
+        table.releasePin(0);
+        IoClass.SCAN.runAction(load);
+        assertThat(pool.getUsedBytes()).isEqualTo(POOL_BYTES + 1);
     }
 
     @Test

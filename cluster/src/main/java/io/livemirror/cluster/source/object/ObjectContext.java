@@ -2,7 +2,6 @@ package io.livemirror.cluster.source.object;
 
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
 import io.livemirror.cluster.source.replay.ReplaySession;
-import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.SourceStore;
@@ -53,7 +52,7 @@ record ObjectContext(
     private static <T> Optional<T> tryCall(String description, BlockingCall<T> call) {
         try {
             return Optional.of(call.call());
-        } catch (IOException | LivemirrorException e) {
+        } catch (IOException | RuntimeException e) {
             LOGGER.warn("Cannot {}: {}", description, e.toString());
             return Optional.empty();
         }
