@@ -41,8 +41,12 @@ of time, but it decides only that a replica restores again: the checkpoint and t
 - The first version asked only the nodes that its process had seen in a placement, and relied on former replicas to
   register themselves once a second. Seed 18 of the simulator restarted the uploader, which deleted a pinned file within
   0.6 s. A new collector now asks every node, until that node says that it references nothing.
+- A pass ignored a replaced manifest that it could not read, and so deleted a pin's checkpoint when only the uploader's reads
+  were zeroed. Two of 3,000 seeds found that. Such a pass now fails.
 - A dropped source's first pass met the other replica before that had closed its store, and the next came 12 s later. Those
   passes now start 100 ms apart.
+
+With the check that stops a damaged uploader removed, 21 of 300 seeds fail, the first of them seed 0.
 
 ## A damaged manifest
 

@@ -3,6 +3,7 @@ package io.livemirror.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.object.ObjectName;
@@ -66,6 +67,11 @@ class RemoteStoreTest extends ReplicaPairTest {
         replaceFiles();
         advanceSeconds(600);
         assertThat(pair.objectStore.listKeys("")).containsAll(keys);
+
+        byte[] manifest = pair.objectStore.get(keys.getLast());
+        pair.objectStore.overwriteBytes(keys.getLast(), 0, 8);
+        assertThatThrownBy(pair.uploader::deleteGarbage).isInstanceOf(UnreadableFileException.class);
+        pair.objectStore.put(keys.getLast(), MemorySegment.ofArray(manifest));
 
         String hold = "format_version=1\n" + String.join("\n", keys);
         pair.objectStore.put("holds/7/backup", MemorySegment.ofArray(hold.getBytes(StandardCharsets.UTF_8)));

@@ -76,8 +76,8 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
     private @Nullable Manifest findManifest(ObjectName name) throws IOException {
         try {
             return Manifest.readManifest(objects, name);
-        } catch (NoSuchFileException | UnreadableFileException _) {
-            // Nothing can be restored from it.
+        } catch (NoSuchFileException _) {
+            // An unreadable manifest fails the pass instead, because only this node's reads may be damaged.
             return null;
         }
     }
