@@ -23,6 +23,8 @@ public final class DeletionChain extends HistoryLog {
     /** Sparser rows are added to a set one by one. */
     private static final int MAX_WORDS_PER_ROW = 16;
 
+    private static final RoaringBitmap NO_ROWS = new RoaringBitmap();
+
     private volatile List<CollapsedSet> collapsedSets = List.of();
     private volatile long completeAfterTimestamp;
 
@@ -135,12 +137,15 @@ public final class DeletionChain extends HistoryLog {
     /** A released pin's set merges into that of the next older pin, because that pin also undoes those deletions. */
     private List<CollapsedSet> collapseEntries(HistorySnapshot expired, long[] pinTimestamps) {
         List<CollapsedSet> sets = new ArrayList<>();
+        List<CollapsedSet> oldSets = collapsedSets;
+        int setIndex = 0;
         for (int pinIndex = 0; pinIndex < pinTimestamps.length; pinIndex++) {
             long pinTimestamp = pinTimestamps[pinIndex];
             long nextTimestamp = pinIndex + 1 < pinTimestamps.length ? pinTimestamps[pinIndex + 1] : Long.MAX_VALUE;
             RoaringBitmap merged = collectRows(expired, pinTimestamp, nextTimestamp);
-            for (CollapsedSet set : collapsedSets) {
-                if (set.pinTimestamp >= pinTimestamp && set.pinTimestamp < nextTimestamp) {
+            for (; setIndex < oldSets.size() && oldSets.get(setIndex).pinTimestamp < nextTimestamp; setIndex++) {
+                CollapsedSet set = oldSets.get(setIndex);
+                if (set.pinTimestamp >= pinTimestamp) {
                     merged = merged.isEmpty() ? set.rowIndexes : RoaringBitmap.or(merged, set.rowIndexes);
                 }
             }
@@ -159,6 +164,9 @@ public final class DeletionChain extends HistoryLog {
 
     private static RoaringBitmap collectRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
         int[] rowIndexes = listRows(entries, afterTimestamp, throughTimestamp);
+        if (rowIndexes.length == 0) {
+            return NO_ROWS;
+        }
         int wordCount = Arrays.stream(rowIndexes).max().orElse(0) / Long.SIZE + 1;
         if (wordCount > MAX_WORDS_PER_ROW * rowIndexes.length) {
             return RoaringBitmap.bitmapOf(rowIndexes);

@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,8 +189,13 @@ public final class ClusterPins implements MessageReceiver {
         return oldest;
     }
 
-    public synchronized List<PinStatus> listPins() {
-        List<PinStatus> statuses = new ArrayList<>();
+    /** Counts the retained bytes without the lock, which the log thread takes in each cycle. */
+    public List<PinStatus> listPins() {
+        return capturePins().stream().map(Supplier::get).toList();
+    }
+
+    private synchronized List<Supplier<PinStatus>> capturePins() {
+        List<Supplier<PinStatus>> statuses = new ArrayList<>();
         for (int gatewayId : listRunningGatewayIds()) {
             for (SnapshotLease lease : table.getLeases(gatewayId)) {
                 replicas.forEach((sourceId, replica) -> {
@@ -197,14 +203,15 @@ public final class ClusterPins implements MessageReceiver {
                             lease.sourceIds().get(sourceId) ? replica.holds.get(lease.timestampMicros()) : null;
                     if (hold != null
                             && (hold.pin != null || (hold.isDurable && hold.refusal != PinResult.Refusal.DISCARDED))) {
-                        statuses.add(new PinStatus(
+                        ReplicaPins.SharedPin shared = hold.pin;
+                        statuses.add(() -> new PinStatus(
                                 gatewayId,
                                 lease.id(),
                                 lease.processId(),
                                 sourceId,
                                 lease.timestampMicros(),
                                 clock.getMicros() - hold.createdMicros,
-                                hold.pin == null ? 0 : hold.pin.pin.getRetainedBytes()));
+                                shared == null ? 0 : shared.pin.getRetainedBytes()));
                     }
                 });
             }
