@@ -110,6 +110,12 @@ looked like the same sources to the checker, although only one of them includes 
 were printed fit that: each query excluded the first source, and the earlier snapshot was 10 to 33 s ahead of the whole
 cluster's. The record was not kept, so the other 6 were not examined, and run 16 did not reproduce them with the old checker.
 
+The faults of run 15 were later repeated with two modelled and eight background sources at 26,000 changes a second, on four
+overloaded cores, with an activated source and a rolling restart added. The corrected checker found no decrease in 26,225 answers.
+With the old rule, the same record gave one report, so the mechanism is real. Run 15's gateways kept a floor for each set of
+sources, and the one way found to pass it, a source that joins, was not among that run's faults. The repeat failed only
+the lag check (p99 193 ms) and the coverage check, which needs the omitted `alter_table` step.
+
 On three machines, service resumed 10 to 49 s after the start of each single-node fault, including the fault's own 6 to
 32 s. After the power loss of all nodes it took 69 and 113 s, including the checker's export. A peer's cache repaired
 corrupt S3 objects at one per 10 s, while the other replica answered.

@@ -26,6 +26,12 @@ opening it for every lease at a start would multiply the restore by the number o
 Only a refused connection shows that a gateway has ended. Each node decides that by itself. A shared verdict was rejected,
 because one node behind a failed proxy would end the leases of all gateways.
 
+## What the simulator found
+
+Of 100 seeds, 35 fail without the horizon's wait for a checkpoint, 1 without the gateway's check of the catalog version, and 1
+without the rule for joining sources. It also found that an uploader whose reads were zeroed took a leased checkpoint for
+unrestorable, and deleted it. An unreadable manifest now stops deletion while a lease may need it.
+
 ## Catalog versions
 
 Logging every version would make gateways wait for a catalog at each move of a replica, so the catalog has a second number,
