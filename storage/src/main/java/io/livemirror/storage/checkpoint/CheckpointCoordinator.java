@@ -4,20 +4,29 @@ import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.Task;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
+import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +41,15 @@ public final class CheckpointCoordinator {
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /**
+     * A search for garbage lists all of the source's objects, 1,000 per request. Spacing the searches of a larger source
+     * by this much per request keeps their cost per second constant.
+     */
+    private static final long GARBAGE_INTERVAL_NANOS_PER_REQUEST = TimeUnit.SECONDS.toNanos(10);
+
+    private static final int OBJECTS_PER_LIST_REQUEST = 1000;
+    private static final int ADOPTION_STEP_OBJECT_COUNT = 128;
+
     private final MaintenanceContext context;
     private final SourceContext source;
     private final UploaderRole role;
@@ -40,18 +58,41 @@ public final class CheckpointCoordinator {
     private final StoreListener listener;
 
     /** Null until the first checkpoint of a term, which cannot extend another uploader's chain. */
-    private @Nullable DeletionObjectChain chain;
+    private @Nullable CheckpointChain chain;
 
     private @Nullable ObjectName unreadName;
+
+    /** The manifest or the listing whose damage has kept {@link #unreadName} from being read. */
+    private @Nullable ObjectName unreadableName;
+
     private volatile @Nullable Committed committed;
     private boolean needsNewBase;
     private boolean isWriting;
     private boolean isReading;
+    private boolean hasUnreportedGarbage;
+    private long lastGarbageNanos;
     private long nextReadNanos;
     private long waitingUntilNanos;
 
-    /** The last committed checkpoint whose manifest has been read. */
-    private record Committed(ObjectName name, GarbageObjects garbage, long watermark) {}
+    /**
+     * The last committed checkpoint that has been read.
+     *
+     * @param state belongs to the job that is reading, apart from its referenced names
+     * @param movedFilesByTableId the files that the next checkpoint takes out of their packs
+     */
+    private record Committed(
+            ObjectName name, long watermark, CheckpointState state, Map<Integer, List<RangeObject>> movedFilesByTableId) {
+        Committed(CheckpointState state) {
+            this(
+                    state.getName(),
+                    state.getManifest().watermark(),
+                    state,
+                    state.listSparselyPackedFiles().stream()
+                            .collect(Collectors.groupingBy(
+                                    Announcement.Upload::tableId,
+                                    Collectors.mapping(Announcement.Upload::object, Collectors.toList()))));
+        }
+    }
 
     public CheckpointCoordinator(
             MaintenanceContext context, SourceTables tables, MaintenanceScheduler scheduler, StoreListener listener) {
@@ -63,16 +104,16 @@ public final class CheckpointCoordinator {
         role = context.role();
         nextReadNanos = source.clock().getMonotonicNanos();
         waitingUntilNanos = nextReadNanos;
+        lastGarbageNanos = nextReadNanos;
     }
 
     public void restoreCheckpoint(String checkpointName, boolean withIndex) throws IOException {
         ObjectName name = parseName(checkpointName);
         try (var _ = source.objects().referenceAllObjects()) {
-            Manifest manifest = Manifest.readManifest(source.objects(), name);
-            new CheckpointRestorer(source, tables, name, manifest).restoreState(withIndex);
-            GarbageObjects garbage = manifest.describeGarbage(name);
-            role.setCommittedNames(garbage.referencedNames());
-            committed = new Committed(name, garbage, manifest.watermark());
+            CheckpointState state = CheckpointState.readCheckpoint(source.objects(), name, null);
+            new CheckpointRestorer(source, tables, state).restoreState(withIndex);
+            role.setCommittedNames(state.getReferencedNames());
+            committed = new Committed(state);
         }
     }
 
@@ -94,11 +135,8 @@ public final class CheckpointCoordinator {
             chain = null;
             scheduler.setCheckpointTimestamp(Long.MAX_VALUE);
             scheduler.requestRound();
-            Committed last = committed;
-            if (termNumber != 0 && last != null) {
-                // The previous uploader may have stopped before it had deleted them.
-                listener.onGarbageFound(last.garbage);
-            }
+            // The previous uploader may have stopped before it had deleted its garbage.
+            hasUnreportedGarbage = true;
         }
     }
 
@@ -116,8 +154,14 @@ public final class CheckpointCoordinator {
         if (isBlocked) {
             return false;
         }
-        CheckpointTask task =
-                new CheckpointTask(context, tables, term, needsNewBase ? null : chain, listener.describeLogPosition());
+        Committed last = committed;
+        CheckpointTask task = new CheckpointTask(
+                context,
+                tables,
+                term,
+                needsNewBase || chain == null ? new CheckpointChain(source, term) : chain,
+                last == null ? Map.of() : last.movedFilesByTableId,
+                listener.describeLogPosition());
         needsNewBase = false;
         isWriting = true;
         chain = null;
@@ -127,9 +171,14 @@ public final class CheckpointCoordinator {
     }
 
     private boolean hasReservedUnreferenceableGroup() {
-        return tables.getTables().stream()
-                .flatMap(table -> table.getGroups().stream())
-                .anyMatch(group -> group.isReserved() && !role.isReferenceable(group.getObject()));
+        for (TableStore table : tables.getTables()) {
+            for (RowGroup group : role.listUnreferenceableGroups(table)) {
+                if (group.isReserved()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void finishCheckpoint(CheckpointTask task, long termNumber, @Nullable Exception failure) {
@@ -149,13 +198,14 @@ public final class CheckpointCoordinator {
 
     public void recordCommit(String checkpointName) {
         unreadName = parseName(checkpointName);
+        unreadableName = null;
         nextReadNanos = source.clock().getMonotonicNanos();
         if (unreadName.uploadTerm() != role.getTermNumber()) {
             role.setCommittedNames(null);
         }
     }
 
-    /** Starts reading the last committed manifest, when that is due. */
+    /** Starts reading the last committed checkpoint, or describing its garbage, when that is due. */
     public void startJobs() {
         ObjectName name = unreadName;
         if (name != null && !isReading && source.clock().getMonotonicNanos() - nextReadNanos >= 0) {
@@ -163,12 +213,28 @@ public final class CheckpointCoordinator {
             nextReadNanos = source.clock().getMonotonicNanos() + RETRY_NANOS;
             context.jobs().submitTask(new ManifestReadTask(name), failure -> finishRead(name, failure));
         }
+        Committed last = committed;
+        if (hasUnreportedGarbage && last != null && !isReading && role.getTermNumber() != 0) {
+            startGarbageReport(last.state);
+        }
+    }
+
+    private void startGarbageReport(CheckpointState state) {
+        long nowNanos = source.clock().getMonotonicNanos();
+        long requestCount = state.getReferencedNames().size() / OBJECTS_PER_LIST_REQUEST;
+        if (nowNanos - lastGarbageNanos >= requestCount * GARBAGE_INTERVAL_NANOS_PER_REQUEST) {
+            hasUnreportedGarbage = false;
+            lastGarbageNanos = nowNanos;
+            isReading = true;
+            context.jobs().submitTask(new GarbageReportTask(state), _ -> isReading = false);
+        }
     }
 
     private void finishRead(ObjectName name, @Nullable Exception failure) {
         isReading = false;
         if (failure instanceof UnreadableFileException error) {
             source.objects().recordDamage(error);
+            unreadableName = name.equals(unreadName) ? source.objects().parseKey(error.getFileName()) : null;
         } else if (failure instanceof NoSuchFileException) {
             source.objects()
                     .recordDamage(UnreadableFileException.createMissing(
@@ -191,10 +257,10 @@ public final class CheckpointCoordinator {
     public boolean isCommitted(ObjectName name) {
         Committed last = committed;
         return unreadName != null
-                ? name.equals(unreadName)
+                ? name.equals(unreadName) || name.equals(unreadableName)
                 : (last != null
                         && (name.equals(last.name)
-                                || last.garbage.referencedNames().contains(name)));
+                                || last.state.getReferencedNames().contains(name)));
     }
 
     /** Returns the objects of the last committed checkpoint that has been read, oldest first. Thread-safe. */
@@ -202,56 +268,35 @@ public final class CheckpointCoordinator {
         Committed last = committed;
         return last == null
                 ? List.of()
-                : Stream.concat(Stream.of(last.name), last.garbage.referencedNames().stream())
+                : Stream.concat(Stream.of(last.name), last.state.getReferencedNames().stream())
                         .sorted()
                         .toList();
     }
 
-    /** Makes the uploader write a checkpoint that needs neither the manifest nor the deletion objects of the last one. */
+    /** Makes the uploader write a checkpoint that needs none of the metadata objects of the last one. */
     public void replaceMetadata(ObjectName damagedName) {
         if (role.getTermNumber() != 0 && isCommitted(damagedName)) {
             needsNewBase = true;
             role.requestCheckpoint();
-            if (damagedName.equals(unreadName) && damagedName.uploadTerm() != role.getTermNumber()) {
+            if ((damagedName.equals(unreadName) || damagedName.equals(unreadableName)) && damagedName.uploadTerm() != role.getTermNumber()) {
                 // Which objects the previous uploader keeps is unknown, so all rows are uploaded again.
                 role.setCommittedNames(Set.of());
             }
         }
     }
 
-    private void applyManifest(ObjectName name, Manifest manifest, GarbageObjects garbage) {
-        committed = new Committed(name, garbage, manifest.watermark());
-        source.objects().getDamageByName().remove(name);
-        manifest.tables().forEach(this::recordDiscardedRows);
-        if (role.getTermNumber() != 0) {
-            listener.onGarbageFound(garbage);
-        } else {
-            for (Manifest.Table table : manifest.tables()) {
-                table.files()
-                        .forEach(file -> scheduler.addAdoption(table.schema().id(), file));
-                table.runs().forEach(run -> scheduler.addAdoption(table.schema().id(), run));
-            }
-        }
-        if (name.equals(unreadName)) {
-            unreadName = null;
-            role.setCommittedNames(garbage.referencedNames());
-        }
-    }
-
-    private void recordDiscardedRows(Manifest.Table table) {
-        if (table.epochs().getLast().isUnreadable()) {
-            source.snapshots()
-                    .getCorruptions()
-                    .replace(
-                            table.schema().id(),
-                            TableCorruption.createDiscarded(source.objects(), table.corruptObject()));
-        }
+    private void recordDiscardedRows(Listing.Entry table) {
+        source.snapshots()
+                .getCorruptions()
+                .replace(table.id(), TableCorruption.createDiscarded(source.objects(), table.corruptObject()));
     }
 
     private final class ManifestReadTask implements Task {
         private final ObjectName name;
-        private @Nullable Manifest manifest;
-        private @Nullable GarbageObjects garbage;
+        private final @Nullable Committed previous = committed;
+        private @Nullable Committed result;
+        private List<Listing.Entry> unreadableTables = List.of();
+        private Iterator<Announcement.Upload> adoptions = Collections.emptyIterator();
 
         ManifestReadTask(ObjectName name) {
             this.name = name;
@@ -259,14 +304,63 @@ public final class CheckpointCoordinator {
 
         @Override
         public void prepare() throws IOException {
-            manifest = Manifest.readManifest(source.objects(), name);
-            garbage = manifest.describeGarbage(name);
+            CheckpointState state =
+                    CheckpointState.readCheckpoint(source.objects(), name, previous == null ? null : previous.state);
+            result = new Committed(state);
+            adoptions = state.listNeededObjects(tables).iterator();
+            unreadableTables = state.getTables().stream()
+                    .map(table -> table.entry)
+                    .filter(entry -> entry.epochs().getLast().isUnreadable())
+                    .toList();
         }
 
         @Override
         public void install() {
-            if (manifest != null && garbage != null) {
-                applyManifest(name, manifest, garbage);
+            Committed read = Objects.requireNonNull(result);
+            committed = read;
+            hasUnreportedGarbage = true;
+            source.objects().getDamageByName().remove(name);
+            unreadableTables.forEach(CheckpointCoordinator.this::recordDiscardedRows);
+            if (name.equals(unreadName)) {
+                if (unreadableName != null) {
+                    source.objects().getDamageByName().remove(unreadableName);
+                }
+                unreadName = null;
+                unreadableName = null;
+                role.setCommittedNames(read.state.getReferencedNames());
+            }
+        }
+
+        @Override
+        public boolean continueInstall() {
+            for (int count = 0; count < ADOPTION_STEP_OBJECT_COUNT; count++) {
+                if (role.getTermNumber() != 0 || !adoptions.hasNext()) {
+                    return false;
+                }
+                Announcement.Upload upload = adoptions.next();
+                scheduler.addAdoption(upload.tableId(), upload.object());
+            }
+            return true;
+        }
+    }
+
+    private final class GarbageReportTask implements Task {
+        private final CheckpointState state;
+        private @Nullable GarbageObjects garbage;
+
+        GarbageReportTask(CheckpointState state) {
+            this.state = state;
+        }
+
+        @Override
+        public void prepare() {
+            garbage = state.describeGarbage();
+        }
+
+        @Override
+        public void install() {
+            if (role.getTermNumber() != 0) {
+                listener.onGarbageFound(Objects.requireNonNull(garbage));
             }
         }
     }

@@ -20,7 +20,6 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +30,14 @@ import org.slf4j.LoggerFactory;
 final class CheckpointRestorer {
     private final SourceContext context;
     private final SourceTables tables;
-    private final ObjectName manifestName;
+    private final CheckpointState state;
     private final Manifest manifest;
 
-    CheckpointRestorer(SourceContext context, SourceTables tables, ObjectName manifestName, Manifest manifest) {
-        this.manifestName = manifestName;
+    CheckpointRestorer(SourceContext context, SourceTables tables, CheckpointState state) {
+        this.state = state;
         this.context = context;
         this.tables = tables;
-        this.manifest = manifest;
+        manifest = state.getManifest();
     }
 
     /** Without its index, the store can be read but not replayed into. */
@@ -48,8 +47,8 @@ final class CheckpointRestorer {
         tables.restoreCounters(manifest.anomalyCount(), manifest.lastCommitTimestamp());
         manifest.droppedTableIds().forEach(tables::dropTable);
 
-        for (Manifest.Table table : manifest.tables()) {
-            TableStore defined = tables.defineTable(table.schema());
+        for (CheckpointState.Table table : state.getTables()) {
+            TableStore defined = tables.defineTable(table.getSchema());
             restoreUnlessCorrupt(defined, () -> openObjects(defined, table, withIndex));
         }
         applyDeletions();
@@ -73,22 +72,22 @@ final class CheckpointRestorer {
         }
     }
 
-    private void openObjects(TableStore table, Manifest.Table stored, boolean withIndex) throws IOException {
-        table.getTimeline().setNextRowId(stored.nextRowId());
-        table.setEpochs(stored.epochs());
+    private void openObjects(TableStore table, CheckpointState.Table stored, boolean withIndex) throws IOException {
+        table.getTimeline().setNextRowId(stored.entry.nextRowId());
+        table.setEpochs(stored.entry.epochs());
         if (table.getCurrentEpoch().isUnreadable()) {
-            table.markUnreadable(TableCorruption.createDiscarded(context.objects(), stored.corruptObject()));
+            table.markUnreadable(TableCorruption.createDiscarded(context.objects(), stored.entry.corruptObject()));
             return;
         }
         List<RowGroup> groups = new ArrayList<>();
         try {
-            context.objects().openObjects(stored.files(), this::openRowGroup, groups::add);
+            context.objects().openObjects(List.copyOf(stored.filesByFirstRowId.values()), this::openRowGroup, groups::add);
         } finally {
             // After a failure, closing the store closes them.
             table.replaceGroups(List.of(), groups);
         }
         if (withIndex) {
-            context.objects().openObjects(stored.runs(), this::openRun, run -> run.ifPresent(table::addRun));
+            context.objects().openObjects(List.copyOf(stored.runs), this::openRun, run -> run.ifPresent(table::addRun));
         }
     }
 
@@ -104,18 +103,12 @@ final class CheckpointRestorer {
 
     private RowGroup openRowGroup(RangeObject object) throws IOException {
         FileData file =
-                openRequired(object, _ -> FileData.openObject(context.objects(), object.name(), Caching.BACKGROUND));
+                openRequired(object, _ -> FileData.openFile(context.objects(), object, Caching.BACKGROUND));
         return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), manifest.horizon(), object);
     }
 
-    /** A manifest is deleted before the objects that it references, so while it exists, a missing object is damage. */
-    private <T> T openRequired(RangeObject object, SourceObjects.Opener<T> opener) throws IOException {
-        try {
-            return opener.openObject(object);
-        } catch (NoSuchFileException e) {
-            context.objects().readObject(manifestName);
-            throw UnreadableFileException.createMissing(context.objects().formatKey(object.name()));
-        }
+    private <T> T openRequired(RangeObject object, SourceObjects.Opener<ObjectName, T> opener) throws IOException {
+        return Manifest.openRequired(context.objects(), state.getName(), object.name(), opener);
     }
 
     private void applyDeletions() throws IOException {

@@ -3,21 +3,23 @@ package io.livemirror.storage.checkpoint;
 import io.livemirror.storage.maintenance.FileWriteTask;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.Task;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
+import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.UploadTerm;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Captures a cut when it is created, and then flushes its write buffers and uploads its deletions and its manifest. */
 final class CheckpointTask implements Task {
+    private static final int INSTALL_STEP_FILE_COUNT = 32;
+
     private final SourceObjects objects;
     private final UploadTerm term;
     private final byte[] logPosition;
@@ -29,17 +31,20 @@ final class CheckpointTask implements Task {
     private final List<Integer> droppedTableIds;
     private final List<TableCut> cuts;
     private final List<FileWriteTask> flushes;
-    private final OptionalLong previousWatermark;
-    private DeletionObjectChain chain;
+    private final CheckpointChain chain;
     private @Nullable ObjectName name;
+    private int installedCount;
+    private boolean areSnapshotsClosed;
 
-    /** The checkpoint extends {@code previous}, or starts a new chain if that is null or has outgrown its base. */
+    /** The checkpoint extends {@code chain}, and writes {@code movedFilesByTableId} again. */
     CheckpointTask(
             MaintenanceContext context,
             SourceTables tables,
             UploadTerm term,
-            @Nullable DeletionObjectChain previous,
+            CheckpointChain chain,
+            Map<Integer, List<RangeObject>> movedFilesByTableId,
             byte[] logPosition) {
+        this.chain = chain;
         this.logPosition = logPosition;
         SourceContext source = context.source();
         this.term = term;
@@ -52,32 +57,25 @@ final class CheckpointTask implements Task {
         droppedTableIds =
                 source.snapshots().getDroppedTableIds().stream().sorted().toList();
         cuts = tables.getTables().stream()
-                .map(table -> TableCut.captureTable(source, table, context.role(), term))
+                .map(table -> TableCut.captureTable(source, table, context.role(), term, movedFilesByTableId.getOrDefault(table.getId(), List.of())))
                 .toList();
         flushes = cuts.stream().flatMap(cut -> cut.flushes().stream()).toList();
-        if (previous == null || previous.needsNewBase(horizon)) {
-            previousWatermark = OptionalLong.empty();
-            chain = DeletionObjectChain.createEmpty(watermark, lastCommitTimestamp);
-        } else {
-            previousWatermark = OptionalLong.of(previous.watermark());
-            chain = previous.advanceTo(watermark, lastCommitTimestamp);
-        }
+        
     }
 
     ObjectName getName() {
         return Objects.requireNonNull(name);
     }
 
-    DeletionObjectChain getChain() {
+    CheckpointChain getChain() {
         return chain;
     }
 
     @Override
     public void prepare() throws IOException {
-        uploadDeletions();
-        for (FileWriteTask flush : flushes) {
-            flush.prepare();
-        }
+        PackWriter.prepareFlushes(objects, term, flushes);
+        chain.appendCut(cuts, horizon, watermark, lastCommitTimestamp);
+        closeSnapshots();
         uploadLogPosition();
         Manifest manifest = new Manifest(
                 watermark,
@@ -85,13 +83,8 @@ final class CheckpointTask implements Task {
                 lastCommitTimestamp,
                 anomalyCount,
                 firstRetainedNumber,
-                chain.names(),
-                droppedTableIds,
-                cuts.stream().map(TableCut::describeTable).toList());
-        try (ObjectOutput output = objects.createOutput()) {
-            output.write(Envelope.encodeJson(manifest));
-            name = objects.uploadObject(output, term, ObjectName.Kind.CHECKPOINT);
-        }
+                chain.getDeletionNames(), chain.getListingNames(), droppedTableIds, List.of());
+        name = objects.uploadJson(manifest, term, ObjectName.Kind.CHECKPOINT);
         // The first file has missed the deletions of all later uploads, which would make the install take milliseconds.
         flushes.forEach(FileWriteTask::copyNewDeletions);
     }
@@ -106,27 +99,31 @@ final class CheckpointTask implements Task {
         }
     }
 
-    private void uploadDeletions() throws IOException {
-        try (ObjectOutput output = objects.createOutput()) {
-            DeletionObjectWriter writer = new DeletionObjectWriter(output, horizon, previousWatermark);
-            for (TableCut cut : cuts) {
-                writer.writeTable(cut);
-            }
-            if (writer.finishObject()) {
-                chain = chain.appendObject(
-                        objects.uploadObject(output, term, ObjectName.Kind.DELETIONS), output.getPosition());
-            }
+    private void closeSnapshots() {
+        if (!areSnapshotsClosed) {
+            areSnapshotsClosed = true;
+            cuts.forEach(TableCut::closeSnapshots);
         }
     }
 
     @Override
     public void install() {
-        flushes.forEach(Task::install);
+        // Each flush is complete by itself, so all are installed by continueInstall.
+    }
+
+    @Override
+    public boolean continueInstall() {
+        int end = Math.min(flushes.size(), installedCount + INSTALL_STEP_FILE_COUNT);
+        while (installedCount < end) {
+            flushes.get(installedCount).install();
+            flushes.get(installedCount++).release();
+        }
+        return installedCount < flushes.size();
     }
 
     @Override
     public void release() {
-        flushes.forEach(Task::release);
-        cuts.forEach(TableCut::closeSnapshots);
+        flushes.subList(installedCount, flushes.size()).forEach(Task::release);
+        closeSnapshots();
     }
 }

@@ -5,15 +5,11 @@ import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.maintenance.HistorySpillTask;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
-import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +23,8 @@ final class DeletionObjectReader {
     private final SourceContext context;
     private final SourceTables tables;
     private final long horizon;
-    /** Several row groups of an object can be one by now, and their entries must be sorted together. */
-    private final NavigableMap<RowGroup, PairArray> pendingDeletions =
-            new TreeMap<>(Comparator.comparingLong(RowGroup::getFirstRowId));
+    /** The (timestamp, row id) entries of a section. Its groups each have their own order, so they are sorted together. */
+    private final PairArray pendingDeletions = new PairArray(64);
 
     private @Nullable SequentialReader payload;
     private long position;
@@ -47,13 +42,14 @@ final class DeletionObjectReader {
         for (long tableId = readVarint() - 1; tableId >= 0; tableId = readVarint() - 1) {
             TableStore table = tables.findTable((int) tableId);
             applyInsertions(table == null ? new InsertionTimeline() : table.getTimeline());
-            RowGroupList groups =
-                    table == null ? RowGroupList.EMPTY : table.getVersion().groups();
             for (long firstRowId = readVarint() - 1; firstRowId >= 0; firstRowId = readVarint() - 1) {
-                applyPendingDeletions(firstRowId);
-                readGroup(groups, firstRowId);
+                readGroup(table, firstRowId);
             }
-            applyPendingDeletions(Long.MAX_VALUE);
+            pendingDeletions.sortByKey();
+            for (int index = 0; index < pendingDeletions.getSize(); index++) {
+                applyDeletion(table, pendingDeletions.getValue(index), pendingDeletions.getKey(index));
+            }
+            pendingDeletions.clear();
         }
     }
 
@@ -64,47 +60,43 @@ final class DeletionObjectReader {
             long rowId = readVarint();
             if (timestamp > Math.max(horizon, timeline.getLastTimestamp())) {
                 timeline.recordInsertion(timestamp, rowId);
-                countEntries(1);
+                countEntry();
             }
         }
     }
 
-    private void readGroup(RowGroupList groups, long firstRowId) {
+    private void readGroup(@Nullable TableStore table, long firstRowId) throws IOException {
         long rowId = firstRowId;
         for (long remainingCount = readVarint(); remainingCount > 0; remainingCount--) {
             rowId += readVarint();
-            applyDeletion(groups, rowId, horizon);
+            applyDeletion(table, rowId, horizon);
         }
         long timestamp = 0;
         for (long remainingCount = readVarint(); remainingCount > 0; remainingCount--) {
             timestamp += readVarint();
-            applyDeletion(groups, firstRowId + readVarint(), timestamp);
+            pendingDeletions.addPair(timestamp, firstRowId + readVarint());
         }
     }
 
-    private void applyDeletion(RowGroupList groups, long rowId, long timestamp) {
-        RowGroup group = groups.findGroup(rowId);
+    private void applyDeletion(@Nullable TableStore table, long rowId, long timestamp) throws IOException {
+        if (table == null) {
+            return;
+        }
+        RowGroup group = table.getVersion().groups().findGroup(rowId);
         int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
         if (group == null || rowIndex < 0 || !group.isLive(rowIndex)) {
             return;
         }
         if (timestamp <= horizon) {
-            group.clearRow(rowIndex);
+            table.getTracker().clearRow(group, rowIndex);
         } else {
-            pendingDeletions.computeIfAbsent(group, _ -> new PairArray(64)).addPair(timestamp, rowIndex);
+            table.getTracker().deleteRow(group, rowIndex, rowId, timestamp);
+            countEntry();
         }
     }
 
-    private void applyPendingDeletions(long endRowId) throws IOException {
-        while (!pendingDeletions.isEmpty() && pendingDeletions.firstKey().getEndRowId() <= endRowId) {
-            var pending = pendingDeletions.pollFirstEntry();
-            pending.getKey().deleteRows(pending.getValue());
-            countEntries(pending.getValue().getSize());
-        }
-    }
-
-    private void countEntries(int entryCount) throws IOException {
-        unspilledEntryCount += entryCount;
+    private void countEntry() throws IOException {
+        unspilledEntryCount++;
         if (unspilledEntryCount > context.configuration().memoryLimitBytes() / SPILL_ENTRY_COUNT_DIVISOR) {
             unspilledEntryCount = 0;
             new HistorySpillTask(context, tables.getTables()).runInline();

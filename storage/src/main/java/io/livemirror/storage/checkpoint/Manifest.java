@@ -1,24 +1,23 @@
 package io.livemirror.storage.checkpoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.livemirror.core.schema.TableSchema;
-import io.livemirror.storage.GarbageObjects;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
-import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
-import io.livemirror.storage.snapshot.TableEpoch;
 import java.io.IOException;
-import java.util.HashSet;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
- * The root object of a checkpoint: one cut of all tables of a source.
+ * The root object of a checkpoint: one cut of all tables of a source. Its files hold every row that is not deleted at
+ * the horizon.
  *
  * @param firstRetainedNumber objects of this term from this number on were unfinished at the cut, or came after it
- * @param deletionObjects a base and the increments since it, oldest first
+ * @param deletionObjects oldest first
+ * @param listingObjects the {@link Listing}s that add up to the tables, oldest first
+ * @param tables is what version 1 has instead of {@code listingObjects}
  */
 record Manifest(
         long watermark,
@@ -27,38 +26,31 @@ record Manifest(
         long anomalyCount,
         long firstRetainedNumber,
         List<ObjectName> deletionObjects,
+        List<ObjectName> listingObjects,
         List<Integer> droppedTableIds,
-        List<Table> tables) {
-    /**
-     * The files hold every row below {@code nextRowId} that is not deleted at the horizon.
-     *
-     * @param corruptObject is the cause, if an operator has discarded the rows of the table.
-     */
-    record Table(
-            TableSchema schema,
-            long nextRowId,
-            List<TableEpoch> epochs,
-            List<RangeObject> files,
-            List<RangeObject> runs,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            ObjectName corruptObject) {}
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Listing.Entry> tables) {
+    Manifest {
+        listingObjects = Objects.requireNonNullElse(listingObjects, List.of());
+        tables = Objects.requireNonNullElse(tables, List.of());
+    }
 
     static Manifest readManifest(SourceObjects objects, ObjectName name) throws IOException {
         return Envelope.decodeJson(objects.readObject(name), Manifest.class, objects.formatKey(name));
     }
 
-    boolean containsSnapshot(long timestamp) {
-        return horizon <= timestamp && timestamp <= watermark;
+    /** A manifest is deleted before the objects that it references, so while it exists, a missing object is damage. */
+    static <T> T openRequired(
+            SourceObjects objects, ObjectName manifestName, ObjectName name, SourceObjects.Opener<ObjectName, T> opener)
+            throws IOException {
+        try {
+            return opener.openObject(name);
+        } catch (NoSuchFileException e) {
+            objects.readObject(manifestName);
+            throw UnreadableFileException.createMissing(objects.formatKey(name));
+        }
     }
 
-    /** Returns what the commit of this manifest under {@code name} makes garbage. */
-    GarbageObjects describeGarbage(ObjectName name) {
-        Set<ObjectName> names = new HashSet<>(deletionObjects);
-        for (Table table : tables) {
-            table.files.forEach(file -> names.add(file.name()));
-            table.runs.forEach(run -> names.add(run.name()));
-        }
-        return new GarbageObjects(new ObjectName(name.uploadTerm(), firstRetainedNumber, name.kind()), names, horizon);
+    boolean containsSnapshot(long timestamp) {
+        return horizon <= timestamp && timestamp <= watermark;
     }
 }

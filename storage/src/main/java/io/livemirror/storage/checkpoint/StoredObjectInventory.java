@@ -41,12 +41,8 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
                 .boxed()
                 .collect(Collectors.toCollection(HashSet::new));
         for (ObjectName name : names.reversed()) {
-            Manifest manifest = name.kind() == ObjectName.Kind.CHECKPOINT && !uncoveredTimestamps.isEmpty()
-                    ? findManifest(name)
-                    : null;
-            if (manifest != null && uncoveredTimestamps.removeIf(manifest::containsSnapshot)) {
-                retainedNames.add(name);
-                retainedNames.addAll(manifest.describeGarbage(name).referencedNames());
+            if (name.kind() == ObjectName.Kind.CHECKPOINT && !uncoveredTimestamps.isEmpty()) {
+                retainIfCovering(name, uncoveredTimestamps, retainedNames);
             }
         }
         return new DeletionCandidates(names, names.removeAll(retainedNames));
@@ -73,22 +69,26 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
         return null;
     }
 
-    private @Nullable Manifest findManifest(ObjectName name) throws IOException {
+    private void retainIfCovering(ObjectName name, Set<Long> uncoveredTimestamps, Set<ObjectName> retainedNames)
+            throws IOException {
         try {
-            return Manifest.readManifest(objects, name);
+            Manifest manifest = Manifest.readManifest(objects, name);
+            if (uncoveredTimestamps.stream().anyMatch(manifest::containsSnapshot)) {
+                retainedNames.addAll(CheckpointState.readCheckpoint(objects, name, null).getReferencedNames());
+                retainedNames.add(name);
+                uncoveredTimestamps.removeIf(manifest::containsSnapshot);
+            }
         } catch (NoSuchFileException _) {
             // An unreadable manifest fails the pass instead, because only this node's reads may be damaged.
-            return null;
         }
     }
 
     public CheckpointContents describeCheckpoint(String checkpointName) throws IOException {
         ObjectName name = CheckpointCoordinator.parseName(checkpointName);
-        Manifest manifest = Manifest.readManifest(objects, name);
-        return new CheckpointContents(
-                manifest.horizon(),
+        CheckpointState state = CheckpointState.readCheckpoint(objects, name, null);
+        return new CheckpointContents(state.getManifest().horizon(),
                 Stream.concat(
-                                manifest.describeGarbage(name).referencedNames().stream()
+                                state.getReferencedNames().stream()
                                         .sorted(),
                                 Stream.of(name))
                         .map(objects::formatKey)

@@ -76,7 +76,7 @@ final class DamageMonitor {
     private Set<ObjectName> listTableObjects() {
         return tables.getTables().stream()
                 .flatMap(table -> Stream.concat(
-                        table.getGroups().stream().flatMap(group -> Stream.ofNullable(group.getObject())),
+                        table.getVersion().groups().listGroups().stream().flatMap(group -> Stream.ofNullable(group.getObject())),
                         Arrays.stream(table.getVersion().runs()).flatMap(run -> Stream.ofNullable(run.getObject()))))
                 .map(RangeObject::name)
                 .collect(Collectors.toSet());

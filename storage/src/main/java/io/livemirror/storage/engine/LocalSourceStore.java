@@ -177,7 +177,7 @@ final class LocalSourceStore implements SourceStore {
         }
         long sealedBytes = 0;
         for (TableStore table : tables.getTables()) {
-            for (RowGroup group : table.getGroups()) {
+            for (RowGroup group : table.getTracker().listLocalGroups()) {
                 if (group.isInMemory() && pressure == Pressure.EXHAUSTED) {
                     return true;
                 }

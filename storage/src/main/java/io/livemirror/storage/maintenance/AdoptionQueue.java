@@ -4,6 +4,7 @@ import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.TableVersion;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The uploaded objects of one table that a follower has yet to adopt. Adopting any object whose timestamp the horizon has
  * reached is correct, in any order; skipping those that later ones have replaced only saves work.
  */
-final class AdoptionQueue {
+public final class AdoptionQueue {
     private final SourceContext context;
     private final TableStore table;
     private final List<RangeObject> files = new ArrayList<>();
@@ -33,7 +34,7 @@ final class AdoptionQueue {
         }
         boolean isRun = object.name().kind() == ObjectName.Kind.INDEX;
         List<RangeObject> queue = isRun ? runs : files;
-        if ((isRun ? needsRun(object) : needsFile(object))
+        if (isNeeded(table.getVersion(), object)
                 && queue.stream().noneMatch(queued -> replaces(queued, object))) {
             queue.removeIf(queued -> replaces(object, queued));
             queue.add(object);
@@ -54,7 +55,7 @@ final class AdoptionQueue {
         for (Iterator<RangeObject> iterator = files.iterator(); iterator.hasNext(); ) {
             RangeObject object = iterator.next();
             List<RowGroup> sources = findSources(object);
-            if (!needsFile(object)) {
+            if (!needsFile(table.getVersion(), object)) {
                 iterator.remove();
             } else if (isReadable(object) && sources.stream().noneMatch(RowGroup::isReserved)) {
                 iterator.remove();
@@ -66,7 +67,7 @@ final class AdoptionQueue {
 
     @Nullable
     Task pollRunAdoption() {
-        runs.removeIf(object -> !needsRun(object));
+        runs.removeIf(object -> !needsRun(table.getVersion(), object));
         for (RangeObject object : runs) {
             if (isReadable(object)) {
                 runs.remove(object);
@@ -84,18 +85,23 @@ final class AdoptionQueue {
         return table.getVersion().groups().findOverlapping(object.firstRowId(), object.endRowId());
     }
 
-    private boolean needsFile(RangeObject object) {
-        return findSources(object).stream().anyMatch(group -> !isAtLeastAsNew(group.getObject(), object));
+    /** Returns whether adopting {@code object} would replace anything older in {@code version}. Thread-safe. */
+    public static boolean isNeeded(TableVersion version, RangeObject object) {
+        return object.name().kind() == ObjectName.Kind.INDEX ? needsRun(version, object) : needsFile(version, object);
     }
 
-    private boolean needsRun(RangeObject object) {
-        for (IndexRun run : table.getVersion().runs()) {
+    private static boolean needsFile(TableVersion version, RangeObject object) {
+        return version.groups().findOverlapping(object.firstRowId(), object.endRowId()).stream().anyMatch(group -> !isAtLeastAsNew(group.getObject(), object));
+    }
+
+    private static boolean needsRun(TableVersion version, RangeObject object) {
+        for (IndexRun run : version.runs()) {
             RangeObject held = run.getObject();
             if (held != null && replaces(held, object)) {
                 return false;
             }
         }
-        return object.endRowId() > table.getVersion().epochs().getFirst().floorRowId();
+        return object.endRowId() > version.epochs().getFirst().floorRowId();
     }
 
     private static boolean replaces(RangeObject object, RangeObject other) {

@@ -19,9 +19,13 @@ final class FileAdoptionTask extends RowGroupReplacement {
         this.object = object;
     }
 
+    boolean isPacked() {
+        return object.slice() != null;
+    }
+
     @Override
     protected RowGroup createTarget() throws IOException {
-        FileData file = FileData.openObject(context.objects(), object.name(), Caching.IMMEDIATE);
+        FileData file = FileData.openFile(context.objects(), object, Caching.IMMEDIATE);
         return RowGroup.createForAdoptedFile(file, object, timestamp, sources);
     }
 

@@ -3,11 +3,13 @@ package io.livemirror.storage.maintenance;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Chooses the consecutive row groups of one table that become one file. It is used for one decision. */
 public final class FilePlanner {
@@ -23,138 +25,199 @@ public final class FilePlanner {
     /** Files are rewritten at a loss while over this fraction of their rows is dead, which is 1.4 times the live rows. */
     private static final double MAX_DEAD_FRACTION = 0.285;
 
+    /** Rewriting this fraction of a write buffer's rows costs about as much as writing a file at all. */
+    private static final int TINY_FILE_DIVISOR = 128;
+
     private final TableStore table;
-    private final List<RowGroup> groups;
+    private final RowGroupList groups;
     private final StorageConfiguration configuration;
-    /** For each row group, the rows that a file written now would keep. */
-    private final int[] keptRowCounts;
+    private final long horizon;
+    private final Int2ObjectHashMap<Input> inputsByIndex = new Int2ObjectHashMap<>();
+
+    /** A row group, with what a file written now would keep of it. */
+    private record Input(RowGroup group, int keptRowCount, long keptBytes, boolean isAvailable) {}
 
     public FilePlanner(TableStore table, StorageConfiguration configuration, long horizon) {
         this.table = table;
         this.configuration = configuration;
-        groups = table.getGroups();
-        keptRowCounts = groups.stream()
-                .mapToInt(group -> group.countUndeletedRows(horizon))
-                .toArray();
+        this.horizon = horizon;
+        groups = table.getVersion().groups();
     }
 
-    /** Divides the sealed, unreserved row groups that {@code needsFlush} selects into the inputs of files. */
-    public List<List<RowGroup>> planFlushes(Predicate<RowGroup> needsFlush) {
+    private Input getInput(int index) {
+        Input input = inputsByIndex.get(index);
+        if (input == null) {
+            RowGroup group = groups.getGroup(index);
+            int keptRowCount = group.countUndeletedRows(horizon);
+            long keptBytes = group.estimateBytes(keptRowCount);
+            input = new Input(group, keptRowCount, keptBytes, table.isSealed(group) && !group.isReserved());
+            inputsByIndex.put(index, input);
+        }
+        return input;
+    }
+
+    private List<RowGroup> listGroups(int start, int end) {
+        List<RowGroup> selected = new ArrayList<>(end - start);
+        for (int index = start; index < end; index++) {
+            selected.add(groups.getGroup(index));
+        }
+        return selected;
+    }
+
+    /** Divides the sealed, unreserved ones of the ordered row groups {@code pending} into the inputs of files. */
+    public List<List<RowGroup>> planFlushes(List<RowGroup> pending) {
         List<List<RowGroup>> plans = new ArrayList<>();
         int previousEnd = 0;
-        for (int index = 0; index < groups.size(); index = Math.max(index + 1, previousEnd)) {
-            if (isAvailable(index) && needsFlush.test(groups.get(index))) {
-                int start = findSmallFilesStart(previousEnd, index);
-                int end = index + 1;
-                while (end < groups.size() && needsFlush.test(groups.get(end)) && canExtend(start, end)) {
-                    end++;
-                }
-                plans.add(groups.subList(start, end));
-                previousEnd = end;
+        for (int position = 0; position < pending.size(); ) {
+            int index = groups.findIndex(pending.get(position++));
+            if (!getInput(index).isAvailable) {
+                continue;
             }
+            Range range = new Range(findSmallFilesStart(previousEnd, index));
+            while (range.end <= index) {
+                range.addNextGroup();
+            }
+            while (position < pending.size()
+                    && groups.getGroup(range.end).equals(pending.get(position))
+                    && range.canAddNextGroup()) {
+                range.addNextGroup();
+                position++;
+            }
+            plans.add(listGroups(range.start, range.end));
+            previousEnd = range.end;
         }
         return plans;
     }
 
-    /** Keeps a small, hot table in one file, and a slowly growing one free of a tiny file per checkpoint. */
+    /**
+     * Keeps a small, hot table in one file, and a slowly growing one free of a tiny file per checkpoint. Any larger file is
+     * taken along only if the changes since are half its size, so that the rows written follow the changes.
+     */
     private int findSmallFilesStart(int minIndex, int flushedIndex) {
         int start = flushedIndex;
         long remainingRowCount = configuration.maxBufferRowCount() / SMALL_FILE_DIVISOR;
         long remainingBytes = MAX_FILE_BYTES / SMALL_FILE_DIVISOR / SMALL_FILE_DIVISOR;
-        while (start > minIndex
-                && isAvailable(start - 1)
-                && !table.isDamaged(groups.get(start - 1))
-                && !startsEpoch(start)) {
-            remainingRowCount -= keptRowCounts[start - 1];
-            remainingBytes -= estimateKeptBytes(start - 1);
-            if (remainingRowCount < 0 || remainingBytes < 0) {
+        long newerRowCount = groups.getGroup(flushedIndex).getStoredRowCount();
+        while (start > Math.max(minIndex, flushedIndex - MAX_MERGED_FILE_COUNT) && !startsEpoch(start)) {
+            Input previous = getInput(start - 1);
+            remainingRowCount -= previous.keptRowCount;
+            remainingBytes -= previous.keptBytes;
+            long maxRowCount = Math.max(configuration.maxBufferRowCount() / TINY_FILE_DIVISOR, 2 * newerRowCount);
+            if (remainingRowCount < 0
+                    || remainingBytes < 0
+                    || previous.keptRowCount > maxRowCount
+                    || !previous.isAvailable
+                    || table.isDamaged(previous.group)) {
                 break;
             }
+            newerRowCount += previous.group.getStoredRowCount();
             start--;
         }
         return start;
     }
 
+    /** {@code deadRowCount} is the number of rows in the table's uploaded files that are deleted at the horizon. */
+    RewriteSearch startRewriteSearch(long deadRowCount, Predicate<RowGroup> isCandidate) {
+        boolean hasTooManyDeadRows = deadRowCount > MAX_DEAD_FRACTION * table.getTracker().getTotals().uploadedRowCount();
+        return new RewriteSearch(hasTooManyDeadRows ? MAX_DEAD_FRACTION / (1 - MAX_DEAD_FRACTION) : 1, isCandidate);
+    }
+
     /**
-     * Returns the files whose rewrite removes the most dead rows and files per copied row, or none. A rewrite must remove
-     * as much as it copies, unless the table has too many dead rows.
+     * Finds the files whose rewrite removes the most dead rows and files per copied row. A rewrite must remove as much as
+     * it copies, unless the table has too many dead rows.
      */
-    List<RowGroup> planRewrite(Predicate<RowGroup> isCandidate) {
-        int fileCost = configuration.maxFileRowCount() / FILE_COST_DIVISOR;
-        double bestRatio = hasTooManyDeadRows() ? MAX_DEAD_FRACTION / (1 - MAX_DEAD_FRACTION) : 1;
-        List<RowGroup> best = List.of();
-        for (int start = 0; start < groups.size(); start++) {
-            long keptCount = 0;
-            long deadCount = 0;
-            int largestKeptCount = 0;
-            for (int end = start; end < Math.min(groups.size(), start + MAX_MERGED_FILE_COUNT); end++) {
-                if (!isCandidate.test(groups.get(end))
-                        || table.isDamaged(groups.get(end))
-                        || !(end == start ? isAvailable(end) : canExtend(start, end))) {
-                    break;
+    final class RewriteSearch {
+        private final Predicate<RowGroup> isCandidate;
+        private double bestRatio;
+        private int bestStart;
+        private int bestEnd;
+
+        private RewriteSearch(double minRatio, Predicate<RowGroup> isCandidate) {
+            this.isCandidate = isCandidate;
+            bestRatio = minRatio;
+        }
+
+        /** Examines the ranges of files that start from {@code fromIndex} to {@code toIndex}, exclusive. */
+        void examineRanges(int fromIndex, int toIndex) {
+            int candidateEnd = fromIndex;
+            for (int start = fromIndex; start < toIndex; start++) {
+                candidateEnd = Math.max(candidateEnd, start);
+                while (candidateEnd < Math.min(groups.getSize(), start + MAX_MERGED_FILE_COUNT)
+                        && isRewritable(getInput(candidateEnd))) {
+                    candidateEnd++;
                 }
-                keptCount += keptRowCounts[end];
-                deadCount += groups.get(end).getStoredRowCount() - keptRowCounts[end];
-                largestKeptCount = Math.max(largestKeptCount, keptRowCounts[end]);
-                // Merging counts only if the result is thrice its largest input, so a row is merged a few times at
-                // most.
-                long mergeBenefit = 3L * largestKeptCount <= keptCount ? (long) (end - start) * fileCost : 0;
-                double ratio = (double) (deadCount + mergeBenefit) / (keptCount + fileCost / 8 + 1);
-                if (ratio > bestRatio) {
-                    bestRatio = ratio;
-                    best = groups.subList(start, end + 1);
+                Range range = new Range(start);
+                while (range.end < candidateEnd && (range.end == start || range.canAddNextGroup())) {
+                    range.addNextGroup();
+                    if (range.computeRatio() > bestRatio) {
+                        bestRatio = range.computeRatio();
+                        bestStart = start;
+                        bestEnd = range.end;
+                    }
                 }
             }
         }
-        return best;
-    }
 
-    private boolean hasTooManyDeadRows() {
-        long storedCount = 0;
-        long keptCount = 0;
-        for (int index = 0; index < groups.size(); index++) {
-            if (!groups.get(index).isInMemory()) {
-                storedCount += groups.get(index).getStoredRowCount();
-                keptCount += keptRowCounts[index];
-            }
+        private boolean isRewritable(Input input) {
+            return input.isAvailable && isCandidate.test(input.group) && !table.isDamaged(input.group);
         }
-        return storedCount - keptCount > MAX_DEAD_FRACTION * storedCount;
-    }
 
-    private boolean isAvailable(int index) {
-        return table.isSealed(groups.get(index)) && !groups.get(index).isReserved();
-    }
-
-    /** Returns whether the row group at {@code index} can join a file of those from {@code start}. */
-    private boolean canExtend(int start, int index) {
-        long rowCount = 0;
-        long byteCount = 0;
-        for (int included = start; included <= index; included++) {
-            rowCount += keptRowCounts[included];
-            byteCount += estimateKeptBytes(included);
+        boolean hasBestBefore(int index) {
+            return bestStart < Math.min(bestEnd, index);
         }
-        return rowCount <= configuration.maxFileRowCount()
-                && byteCount
-                        <= Math.clamp(
-                                MAX_BLOCK_BYTES * rowCount / EncodedColumn.BLOCK_ROW_COUNT,
-                                MAX_BLOCK_BYTES,
-                                MAX_FILE_BYTES)
-                && isAvailable(index)
-                && !startsEpoch(index);
+
+        List<RowGroup> listBestFiles() {
+            return listGroups(bestStart, bestEnd);
+        }
     }
 
-    private long estimateKeptBytes(int index) {
-        RowGroup group = groups.get(index);
-        return group.getData().getByteSize()
-                * keptRowCounts[index]
-                / Math.max(1, group.getData().getRowCount());
+    /** Consecutive row groups that would become one file. */
+    private final class Range {
+        final int start;
+        int end;
+        private long keptRowCount;
+        private long keptBytes;
+        private long deadRowCount;
+        private int largestKeptRowCount;
+
+        Range(int start) {
+            this.start = start;
+            end = start;
+        }
+
+        boolean canAddNextGroup() {
+            Input next = getInput(end);
+            long rowCount = keptRowCount + next.keptRowCount;
+            long maxBytes = Math.clamp(
+                    MAX_BLOCK_BYTES * rowCount / EncodedColumn.BLOCK_ROW_COUNT, MAX_BLOCK_BYTES, MAX_FILE_BYTES);
+            return rowCount <= configuration.maxFileRowCount()
+                    && keptBytes + next.keptBytes <= maxBytes
+                    && next.isAvailable
+                    && !startsEpoch(end);
+        }
+
+        void addNextGroup() {
+            Input next = getInput(end++);
+            keptRowCount += next.keptRowCount;
+            keptBytes += next.keptBytes;
+            deadRowCount += next.group.getStoredRowCount() - next.keptRowCount;
+            largestKeptRowCount = Math.max(largestKeptRowCount, next.keptRowCount);
+        }
+
+        /** Returns the dead rows and the cost of the files that a rewrite removes, per row that it copies. */
+        double computeRatio() {
+            int fileCost = configuration.maxFileRowCount() / FILE_COST_DIVISOR;
+            // Merging counts only if the result is thrice its largest input, so a row is merged a few times at most.
+            long mergeBenefit = 3L * largestKeptRowCount <= keptRowCount ? (long) (end - start - 1) * fileCost : 0;
+            return (double) (deadRowCount + mergeBenefit) / (keptRowCount + fileCost / 8 + 1);
+        }
     }
 
     /** Returns whether a truncation separates the row group at {@code index} from the previous one. */
     private boolean startsEpoch(int index) {
         for (TableEpoch epoch : table.getVersion().epochs()) {
-            if (epoch.floorRowId() > groups.get(index - 1).getFirstRowId()
-                    && epoch.floorRowId() <= groups.get(index).getFirstRowId()) {
+            if (epoch.floorRowId() > groups.getGroup(index - 1).getFirstRowId()
+                    && epoch.floorRowId() <= groups.getGroup(index).getFirstRowId()) {
                 return true;
             }
         }

@@ -22,6 +22,7 @@ public final class FileWriteTask extends RowGroupReplacement {
     private final UploaderRole role;
     private final @Nullable UploadTerm term;
     private final boolean isRewrite;
+    private @Nullable RangeObject packedFile;
 
     /** The file is uploaded in {@code term}, or kept on the local disk if that is null. */
     public FileWriteTask(
@@ -37,36 +38,67 @@ public final class FileWriteTask extends RowGroupReplacement {
         isRewrite = sources.stream().noneMatch(RowGroup::isInMemory);
     }
 
-    @Override
-    protected @Nullable RowGroup createTarget() throws IOException {
+    /** Returns the size of the rows that the file will have, as they are stored now. */
+    public long estimateBytes() {
+        long byteCount = 0;
+        for (RowGroup source : sources) {
+            byteCount += source.estimateBytes(source.countUndeletedRows(timestamp));
+        }
+        return byteCount;
+    }
+
+    /** Appends the file to {@code output}, unless it would have no rows, and returns whether it has. */
+    public boolean writeFile(ObjectOutput output) throws IOException {
         List<RowSelection> selections = sources.stream()
                 .map(source -> source.selectUndeletedRows(timestamp, source.getFirstRowId()))
                 .toList();
-        try (ObjectOutput output = context.objects().createOutput()) {
+        try {
             if (selections.stream().allMatch(selection -> selection.getRowCount() == 0)) {
-                return null;
+                return false;
             }
             FileData.writeFile(output, schema, selections);
-            return storeFile(
-                    output,
-                    sources.getFirst().getFirstRowId(),
-                    sources.getLast().getEndRowId());
+            return true;
         } finally {
             RowSelection.closeAll(selections);
         }
     }
 
-    private RowGroup storeFile(ObjectOutput output, long firstRowId, long endRowId) throws IOException {
-        if (term == null) {
-            FileData file = FileData.openLocally(context.objects(), output, "spill of sourceId=" + context.sourceId());
-            return RowGroup.createForFile(file, firstRowId, endRowId, timestamp, null);
+    /** States, before {@link #prepare}, that the result of {@link #writeFile} has been uploaded in a pack. */
+    public void setPack(ObjectName name, RangeObject.Slice slice) {
+        packedFile = new RangeObject(name, getFirstRowId(), getEndRowId(), timestamp, slice);
+    }
+
+    private long getFirstRowId() {
+        return sources.getFirst().getFirstRowId();
+    }
+
+    private long getEndRowId() {
+        return sources.getLast().getEndRowId();
+    }
+
+    @Override
+    protected @Nullable RowGroup createTarget() throws IOException {
+        if (packedFile != null) {
+            return openUploadedFile(packedFile);
         }
         SourceObjects objects = context.objects();
-        ObjectName name =
-                objects.uploadObject(output, term, isRewrite ? ObjectName.Kind.REWRITE : ObjectName.Kind.FLUSH);
-        RangeObject object = new RangeObject(name, firstRowId, endRowId, timestamp);
-        return RowGroup.createForFile(
-                FileData.openObject(objects, name, Caching.IMMEDIATE), firstRowId, endRowId, timestamp, object);
+        try (ObjectOutput output = objects.createOutput()) {
+            if (!writeFile(output)) {
+                return null;
+            }
+            if (term == null) {
+                FileData file = FileData.openLocally(objects, output, "spill of sourceId=" + context.sourceId());
+                return RowGroup.createForFile(file, getFirstRowId(), getEndRowId(), timestamp, null);
+            }
+            ObjectName name =
+                    objects.uploadObject(output, term, isRewrite ? ObjectName.Kind.REWRITE : ObjectName.Kind.FLUSH);
+            return openUploadedFile(new RangeObject(name, getFirstRowId(), getEndRowId(), timestamp));
+        }
+    }
+
+    private RowGroup openUploadedFile(RangeObject object) throws IOException {
+        FileData file = FileData.openFile(context.objects(), object, Caching.IMMEDIATE);
+        return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), timestamp, object);
     }
 
     @Override

@@ -4,10 +4,11 @@ import io.livemirror.storage.history.DeletionChain;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.PinSet;
 import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableEpoch;
+import io.livemirror.storage.table.GroupTracker;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -19,10 +20,17 @@ final class HistoryCollector {
     /** Bounds the step's time when pins make it collapse entries into sets. */
     private static final int MAX_COLLAPSED_CHUNK_COUNT = 24;
 
+    private static final int MAX_VISITED_GROUP_COUNT = 256;
+
+    /** A removal copies a chunk of the row group list. */
+    private static final int MAX_REMOVED_GROUP_COUNT = 32;
+
     private final long horizon;
     private final long windowStart;
     private final PinSet pins;
     private int collapsedChunkCount;
+    private int removedGroupCount;
+    private boolean hasRemainingDeletions;
     private boolean hasRemovedFile;
 
     /** {@code pins} must have been captured after the horizon last advanced. */
@@ -36,35 +44,73 @@ final class HistoryCollector {
 
     /** Returns whether the step has stopped before collecting everything that it could. */
     boolean isExhausted() {
-        return collapsedChunkCount >= MAX_COLLAPSED_CHUNK_COUNT;
+        return collapsedChunkCount >= MAX_COLLAPSED_CHUNK_COUNT
+                || removedGroupCount >= MAX_REMOVED_GROUP_COUNT
+                || hasRemainingDeletions;
     }
 
     boolean hasRemovedFile() {
         return hasRemovedFile;
     }
 
-    /** Collects a table's garbage, and returns the heap bytes of its remaining history. */
-    long collectTable(TableStore table) {
+    /** Returns how many row groups a round visits. History lives for many rounds, so a long queue takes four. */
+    static int countDueGroups(TableStore table) {
+        int watchedCount = table.getTracker().getWatchedCount();
+        return Math.max(Math.min(watchedCount, MAX_VISITED_GROUP_COUNT), watchedCount / 4);
+    }
+
+    /**
+     * Collects a table's garbage, and returns how many of {@code dueGroupCount} row groups are left for later steps. The
+     * ids of the rows deleted after {@code checkpointTimestamp} are kept for the next checkpoint.
+     */
+    int collectTable(TableStore table, int dueGroupCount, long checkpointTimestamp) {
         dropExpiredEpochs(table);
         table.getTimeline().trimEntries(horizon, pins.listTimestamps(horizon, 0, Long.MAX_VALUE));
-        long heapBytes = table.getTimeline().getHeapBytes();
+        removeTruncatedGroups(table);
+        GroupTracker tracker = table.getTracker();
+        int dueCount = Math.min(dueGroupCount, tracker.getWatchedCount());
+        int visitedCount = 0;
+        for (; visitedCount < Math.min(dueCount, MAX_VISITED_GROUP_COUNT) && !isExhausted(); visitedCount++) {
+            collectGroup(table, tracker.removeWatchedGroup());
+        }
+        hasRemainingDeletions = tracker.getDeletions().trimEntries(windowStart, checkpointTimestamp);
+        return dueCount - visitedCount;
+    }
+
+    private void removeTruncatedGroups(TableStore table) {
+        RowGroupList groups = table.getVersion().groups();
         long floorRowId = table.getVersion().epochs().getFirst().floorRowId();
-        List<RowGroup> emptyGroups = new ArrayList<>();
-        for (RowGroup group : table.getGroups()) {
-            if (!group.isReserved()) {
-                if (group.getEndRowId() <= floorRowId || isEmptyAtHorizon(table, group)) {
-                    emptyGroups.add(group);
-                    hasRemovedFile |= group.getObject() != null;
-                    continue;
-                }
-                trimChain(group, windowStart, Long.MAX_VALUE);
+        for (int index = 0; index < groups.getSize() && !isExhausted(); index++) {
+            RowGroup group = groups.getGroup(index);
+            if (group.getEndRowId() > floorRowId) {
+                return;
             }
-            heapBytes += group.getChain().getHeapBytes();
+            if (!group.isReserved()) {
+                removeGroup(table, group);
+            }
         }
-        if (!emptyGroups.isEmpty()) {
-            table.replaceGroups(emptyGroups, List.of());
+    }
+
+    private void collectGroup(TableStore table, RowGroup group) {
+        if (group.isRetired()) {
+            return;
         }
-        return heapBytes;
+        if (!group.isReserved()) {
+            if (isEmptyAtHorizon(table, group)) {
+                removeGroup(table, group);
+                return;
+            }
+            trimChain(group, windowStart, Long.MAX_VALUE);
+        }
+        if (!group.getChain().isEmpty() || group.getLiveRowCount() == 0) {
+            table.getTracker().watchGroup(group, group.getChain().getHeapBytes());
+        }
+    }
+
+    private void removeGroup(TableStore table, RowGroup group) {
+        removedGroupCount++;
+        hasRemovedFile |= group.getObject() != null;
+        table.replaceGroups(List.of(group), List.of());
     }
 
     /** Collapses the chains of replaced row groups, and returns the heap bytes that remain in them. */

@@ -33,7 +33,7 @@ public final class HistorySpillTask implements Task {
         this.context = context;
         for (TableStore table : tables) {
             table.getTimeline().collectHeapChunks(chunks);
-            table.getGroups().forEach(group -> group.getChain().collectHeapChunks(chunks));
+            table.getTracker().collectHeapChunks(chunks);
         }
         for (RetiredGroup retired : context.snapshots().getRetiredParts().listGroups()) {
             retired.group().getChain().collectHeapChunks(chunks);

@@ -2,6 +2,7 @@ package io.livemirror.storage.maintenance;
 
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableVersion;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,12 @@ public final class IndexPlanner {
     public static long planBuild(TableVersion table, int minRowCount) {
         long rowCount = 0;
         long endRowId = NO_BUILD;
-        for (RowGroup group : table.groups().findOverlapping(table.coveredEndRowId(), Long.MAX_VALUE)) {
+        RowGroupList groups = table.groups();
+        for (int index = groups.findFloorIndex(table.coveredEndRowId()); index < groups.getSize(); index++) {
+            RowGroup group = groups.getGroup(index);
+            if (group.getEndRowId() <= table.coveredEndRowId()) {
+                continue;
+            }
             if (group.isInMemory() || rowCount >= Math.max(minRowCount, MAX_BUILD_ROW_COUNT)) {
                 break;
             }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class JobRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
 
+    private static final int MAX_BATCH_SIZE = 32;
+
     private final SourceContext context;
     private final Executor background;
     private final Runnable wakeUp;
@@ -32,19 +35,31 @@ public final class JobRunner {
     private volatile boolean hasPreparedJobs;
     private volatile boolean isClosed;
 
+    private @Nullable Job openBatch;
+    private @Nullable Job installingJob;
+
+    /** Tasks that share a pin and a background thread, and succeed or fail separately. */
     private static final class Job {
-        final Task task;
+        final Queue<Submission> submissions = new ArrayDeque<>(1);
         final Pin pin;
         final long firstObjectNumber;
+
+        Job(Pin pin, long firstObjectNumber) {
+            this.pin = pin;
+            this.firstObjectNumber = firstObjectNumber;
+        }
+    }
+
+    private static final class Submission {
+        final Task task;
         final Consumer<@Nullable Exception> onFinished;
+        boolean isInstalling;
 
         @Nullable
         Throwable failure;
 
-        Job(Task task, Pin pin, long firstObjectNumber, Consumer<@Nullable Exception> onFinished) {
+        Submission(Task task, Consumer<@Nullable Exception> onFinished) {
             this.task = task;
-            this.pin = pin;
-            this.firstObjectNumber = firstObjectNumber;
             this.onFinished = onFinished;
         }
     }
@@ -58,9 +73,34 @@ public final class JobRunner {
 
     /** Submits {@code task}. After it, {@code onFinished} runs on the replay thread with the failure, if there was one. */
     public void submitTask(Task task, Consumer<@Nullable Exception> onFinished) {
-        Job job = new Job(task, context.snapshots().pinHorizon(), role.getNextObjectNumber(), onFinished);
-        unfinishedJobs.add(job);
+        Job job = createJob();
+        job.submissions.add(new Submission(task, onFinished));
         background.execute(() -> prepareJob(job));
+    }
+
+    /** Like {@link #submitTask}, for a short task that has reserved its inputs. It may wait for {@link #startBatch}. */
+    void submitBatchedTask(Task task, Consumer<@Nullable Exception> onFinished) {
+        if (openBatch == null) {
+            openBatch = createJob();
+        }
+        openBatch.submissions.add(new Submission(task, onFinished));
+        if (openBatch.submissions.size() == MAX_BATCH_SIZE) {
+            startBatch();
+        }
+    }
+
+    void startBatch() {
+        Job job = openBatch;
+        if (job != null) {
+            openBatch = null;
+            background.execute(() -> prepareJob(job));
+        }
+    }
+
+    private Job createJob() {
+        Job job = new Job(context.snapshots().pinHorizon(), role.getNextObjectNumber());
+        unfinishedJobs.add(job);
+        return job;
     }
 
     /** Returns a lower bound of the numbers of the objects that unfinished and future jobs upload in this term. */
@@ -73,12 +113,14 @@ public final class JobRunner {
     }
 
     private void prepareJob(Job job) {
-        try {
-            if (!isClosed) {
-                IoClass.MAINTENANCE.runAction(job.task::prepare);
+        for (Submission submission : job.submissions) {
+            try {
+                if (!isClosed) {
+                    IoClass.MAINTENANCE.runAction(submission.task::prepare);
+                }
+            } catch (Throwable e) {
+                submission.failure = e;
             }
-        } catch (Throwable e) {
-            job.failure = e;
         }
         synchronized (this) {
             if (isClosed) {
@@ -91,21 +133,38 @@ public final class JobRunner {
         wakeUp.run();
     }
 
-    /** Installs one prepared job, and returns whether there was one. */
+    /** Takes one step of installing a prepared job, and returns whether there was one. */
     public boolean finishNextJob() {
-        Job job = hasPreparedJobs ? pollPreparedJob() : null;
+        if (installingJob == null && hasPreparedJobs) {
+            installingJob = pollPreparedJob();
+        }
+        Job job = installingJob;
         if (job == null) {
             return false;
         }
-        unfinishedJobs.remove(job);
-        Throwable failure = job.failure;
-        try {
-            if (failure == null) {
-                job.task.install();
+        Submission submission = job.submissions.element();
+        if (submission.failure == null) {
+            if (!submission.isInstalling) {
+                submission.isInstalling = true;
+                submission.task.install();
             }
-        } finally {
-            releaseJob(job);
+            if (submission.task.continueInstall()) {
+                return true;
+            }
         }
+        job.submissions.remove().task.release();
+        if (job.submissions.isEmpty()) {
+            installingJob = null;
+            unfinishedJobs.remove(job);
+            job.pin.close();
+            context.snapshots().releaseUnpinnedParts();
+        }
+        reportResult(submission);
+        return true;
+    }
+
+    private void reportResult(Submission job) {
+        Throwable failure = job.failure;
         if (failure != null && !(failure instanceof IOException || failure instanceof LivemirrorException)) {
             throw new IllegalStateException(describeJob(job) + " failed", failure);
         }
@@ -117,8 +176,6 @@ public final class JobRunner {
             LOGGER.warn("{} failed: {}", describeJob(job), failure.toString());
         }
         job.onFinished.accept((Exception) failure);
-        context.snapshots().releaseUnpinnedParts();
-        return true;
     }
 
     private synchronized @Nullable Job pollPreparedJob() {
@@ -127,18 +184,21 @@ public final class JobRunner {
         return job;
     }
 
-    private String describeJob(Job job) {
+    private String describeJob(Submission job) {
         return "%s of sourceId=%d".formatted(job.task.getClass().getSimpleName(), context.sourceId());
     }
 
     private static void releaseJob(Job job) {
-        job.task.release();
+        job.submissions.forEach(submission -> submission.task.release());
         job.pin.close();
     }
 
     /** Discards the prepared jobs. Each running job discards itself when it ends. */
     public synchronized void close() {
         isClosed = true;
+        Stream.concat(Stream.ofNullable(openBatch), Stream.ofNullable(installingJob)).forEach(preparedJobs::add);
+        openBatch = null;
+        installingJob = null;
         preparedJobs.forEach(JobRunner::releaseJob);
         preparedJobs.clear();
     }

@@ -37,12 +37,18 @@ final class JobSlot {
             return;
         }
         isRunning = true;
-        context.jobs().submitTask(task, failure -> {
-            isRunning = false;
-            hasFailed = failure != null;
-            finishedNanos = context.source().clock().getMonotonicNanos();
-            onFinished.run();
-        });
+        if (task instanceof FileAdoptionTask adoption && adoption.isPacked()) {
+            context.jobs().submitBatchedTask(task, this::finishJob);
+        } else {
+            context.jobs().submitTask(task, this::finishJob);
+        }
+    }
+
+    private void finishJob(@Nullable Exception failure) {
+        isRunning = false;
+        hasFailed = failure != null;
+        finishedNanos = context.source().clock().getMonotonicNanos();
+        onFinished.run();
     }
 
     /** Submits {@code task}, whose rewrite permit the caller has acquired. The permit is returned with the task. */

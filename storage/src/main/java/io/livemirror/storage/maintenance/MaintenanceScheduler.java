@@ -3,7 +3,6 @@ package io.livemirror.storage.maintenance;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.object.RangeObject;
-import io.livemirror.storage.snapshot.PinSet;
 import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
@@ -33,6 +32,14 @@ public final class MaintenanceScheduler {
     /** An idle table that still has history or postponed jobs is visited once in this many rounds. */
     private static final int IDLE_ROUND_INTERVAL = 12;
 
+    /** Among more watched tables than this, one with few changes is visited only as often as an idle one. */
+    private static final int MAX_ROUND_TABLE_COUNT = 32;
+
+    private static final int MIN_BUSY_HISTORY_BYTES = 1 << 13;
+    private static final int MIN_BUSY_ROW_COUNT = 256;
+
+    
+
     /** Most pins end sooner than this, so their write buffers are not worth spilling while memory is plentiful. */
     private static final long PINNED_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(15);
     /** A source spills its history only if it has this fraction of the node's, so that idle ones write no tiny files. */
@@ -58,7 +65,10 @@ public final class MaintenanceScheduler {
         final TableStore table;
         final TableMaintenance maintenance;
         long lastActiveNanos;
+        long lastVisitNanos;
+        long visitedNextRowId;
         long historyBytes;
+        int dueGroupCount;
 
         TableEntry(TableStore table) {
             this.table = table;
@@ -66,13 +76,30 @@ public final class MaintenanceScheduler {
         }
 
         boolean hasRemainingWork() {
-            return historyBytes > 0 || maintenance.hasPostponedJobs();
+            return historyBytes > 0 || table.getTracker().getWatchedCount() > 0 || maintenance.hasPostponedJobs();
+        }
+
+        boolean isBusy() {
+            return watchedEntries.size() <= MAX_ROUND_TABLE_COUNT
+                    || historyBytes >= MIN_BUSY_HISTORY_BYTES
+                    || maintenance.hasPostponedJobs();
+        }
+
+        void recordChange() {
+            markActive();
+            if (table.getNextRowId() - visitedNextRowId >= MIN_BUSY_ROW_COUNT || isBusy()) {
+                dueEntries.add(this);
+            }
         }
 
         void requestVisit() {
+            markActive();
+            dueEntries.add(this);
+        }
+
+        private void markActive() {
             lastActiveNanos = source.clock().getMonotonicNanos();
             watchedEntries.add(this);
-            dueEntries.add(this);
         }
     }
 
@@ -86,7 +113,7 @@ public final class MaintenanceScheduler {
         lastRoundNanos = source.clock().getMonotonicNanos();
     }
 
-    /** Makes chains keep the rows that are deleted after {@code timestamp}, for the next incremental checkpoint. */
+    /** Makes tables keep the ids of the rows that are deleted after {@code timestamp}, for the next incremental checkpoint. */
     public void setCheckpointTimestamp(long timestamp) {
         checkpointTimestamp = timestamp;
     }
@@ -121,7 +148,10 @@ public final class MaintenanceScheduler {
         if (!dueEntries.isEmpty()) {
             visitTable(dueEntries.removeFirst(), nowNanos, isCheckpointWaiting);
         }
-        return !dueEntries.isEmpty();
+        if (dueEntries.isEmpty()) {
+            context.jobs().startBatch();
+        }
+        return source.snapshots().getRetiredParts().freeReleasedGroups() || !dueEntries.isEmpty();
     }
 
     /** Makes every table due. */
@@ -135,6 +165,7 @@ public final class MaintenanceScheduler {
 
     private void startRound(long nowNanos) {
         roundCount++;
+        context.jobs().startBatch();
         tables.drainChangedTables(this::recordChange);
         queueWatchedTables(nowNanos);
         List<TableStore> allTables = tables.getTables();
@@ -163,7 +194,7 @@ public final class MaintenanceScheduler {
         if (table.isClosed()) {
             watchedEntries.remove(entries.remove(table));
         } else {
-            getEntry(table).requestVisit();
+            getEntry(table).recordChange();
         }
     }
 
@@ -173,7 +204,7 @@ public final class MaintenanceScheduler {
             boolean isIdle = nowNanos - entry.lastActiveNanos >= IDLE_NANOS || entry.table.getNextRowId() == 0;
             if (entry.table.isClosed() || (isIdle && !entry.hasRemainingWork())) {
                 iterator.remove();
-            } else if (!isIdle || roundCount % IDLE_ROUND_INTERVAL == 0) {
+            } else if ((!isIdle && entry.isBusy()) || nowNanos - entry.lastVisitNanos >= IDLE_ROUND_INTERVAL * ROUND_INTERVAL_NANOS) {
                 dueEntries.add(entry);
             }
         }
@@ -183,14 +214,17 @@ public final class MaintenanceScheduler {
         if (entry.table.isClosed()) {
             return;
         }
-        PinSet pins = source.snapshots().capturePins();
-        pins.addGlobalPin(checkpointTimestamp);
-        HistoryCollector collector = new HistoryCollector(source, pins);
-        entry.historyBytes = collector.collectTable(entry.table);
+        entry.lastVisitNanos = nowNanos;
+        entry.visitedNextRowId = entry.table.getNextRowId();
+        HistoryCollector collector = new HistoryCollector(source, source.snapshots().capturePins());
+        boolean isContinuation = entry.dueGroupCount > 0;
+        int dueGroupCount = isContinuation ? entry.dueGroupCount : HistoryCollector.countDueGroups(entry.table);
+        entry.dueGroupCount = collector.collectTable(entry.table, dueGroupCount, checkpointTimestamp);
+        entry.historyBytes = entry.table.getTimeline().getHeapBytes() + entry.table.getTracker().getHistoryBytes();
         if (collector.hasRemovedFile()) {
             context.role().requestCheckpoint();
         }
-        if (entry.maintenance.startJobs(nowNanos, isCheckpointWaiting) || collector.isExhausted()) {
+        if (entry.dueGroupCount > 0 || entry.maintenance.startJobs(nowNanos, isCheckpointWaiting) || collector.isExhausted()) {
             dueEntries.add(entry);
         }
         if (entry.hasRemainingWork()) {

@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
@@ -39,9 +40,9 @@ public abstract class RowGroupReplacement implements Task {
 
     protected abstract void recordInstall(RowGroup installed);
 
-    /** Returns the prepared row group, or null if there is none. */
-    public final @Nullable RowGroup getTarget() {
-        return target;
+    /** Returns {@code groups} with the prepared row group, if there is one, in place of the sources. */
+    public final RowGroupList applyReplacement(RowGroupList groups) {
+        return groups.replaceGroups(sources, target == null ? List.of() : List.of(target));
     }
 
     @Override

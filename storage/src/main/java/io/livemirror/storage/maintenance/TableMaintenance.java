@@ -11,7 +11,6 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the background jobs of one table: at most one flush or adoption, one rewrite and two index jobs at a time. */
@@ -25,6 +24,9 @@ final class TableMaintenance {
     private static final int MIN_SEALED_BUFFER_BYTES = 1 << 16;
     private static final int SHRINK_STEP_PAGE_COUNT = 16;
     private static final int MAX_HASH_BYTES_PER_RUN_ROW = 80;
+
+    /** A rewrite is chosen among this many of the newest files, and as many at a cursor that cycles through the others. */
+    private static final int REWRITE_WINDOW_SIZE = 96;
 
     private final MaintenanceContext context;
     private final SourceContext source;
@@ -42,6 +44,12 @@ final class TableMaintenance {
     private boolean lacksRewritePermit;
     private long waitingSinceNanos;
     private long nextRewritePlanningNanos;
+    private int rewriteCursor;
+
+    /** How many files the cursor has yet to pass since the last rewrite or deletion. */
+    private int unplannedFileCount;
+
+    private long plannedDeadRowCount = -1;
 
     TableMaintenance(MaintenanceContext context, TableStore table, Runnable onJobFinished) {
         this.context = context;
@@ -69,7 +77,7 @@ final class TableMaintenance {
 
     /** Returns whether a job waits for time to pass, for the horizon or for a permit. */
     boolean hasPostponedJobs() {
-        return hasWaitingBuffers || lacksRewritePermit || hasAdoptions();
+        return hasWaitingBuffers || lacksRewritePermit || unplannedFileCount > 0 || hasAdoptions();
     }
 
     /**
@@ -89,6 +97,8 @@ final class TableMaintenance {
             adoptions.clear();
         }
         if (term == null) {
+            unplannedFileCount = 0;
+            plannedDeadRowCount = -1;
             startAdoptions(nowNanos);
         } else {
             if (!isCheckpointWaiting && flushSlot.isReady(nowNanos)) {
@@ -117,9 +127,8 @@ final class TableMaintenance {
 
     private void startFlush(UploadTerm term, Pressure pressure, long nowNanos) {
         sealBufferIfNeeded(pressure);
-        Predicate<RowGroup> isPending = group ->
-                table.isSealed(group) && !group.isReserved() && !context.role().isReferenceable(group.getObject());
-        List<RowGroup> pending = table.getGroups().stream().filter(isPending).toList();
+        List<RowGroup> pending = context.role().listUnreferenceableGroups(table);
+        pending.removeIf(group -> !table.isSealed(group) || group.isReserved());
         if (!hasWaitingBuffers) {
             waitingSinceNanos = nowNanos;
         }
@@ -127,7 +136,8 @@ final class TableMaintenance {
         long flushEndRowId = hasWaitingBuffers ? chooseFlushEnd(pending, pressure, nowNanos - waitingSinceNanos) : 0;
         if (flushEndRowId > 0) {
             hasWaitingBuffers = false;
-            flushSlot.submitTask(planFlush(isPending.and(group -> group.getEndRowId() <= flushEndRowId), term));
+            pending.removeIf(group -> group.getEndRowId() > flushEndRowId);
+            flushSlot.submitTask(planFlush(pending, term));
         }
     }
 
@@ -157,8 +167,8 @@ final class TableMaintenance {
         }
     }
 
-    private @Nullable Task planFlush(Predicate<RowGroup> needsFlush, @Nullable UploadTerm term) {
-        List<List<RowGroup>> plans = createPlanner().planFlushes(needsFlush);
+    private @Nullable Task planFlush(List<RowGroup> pending, @Nullable UploadTerm term) {
+        List<List<RowGroup>> plans = createPlanner().planFlushes(pending);
         return plans.isEmpty() ? null : new FileWriteTask(source, table, plans.getFirst(), context.role(), term);
     }
 
@@ -170,7 +180,9 @@ final class TableMaintenance {
     private void startLocalSpills(boolean isFollower, Pressure pressure, long nowNanos) {
         if ((isFollower || flushSlot.hasFailed()) && !flushSlot.isRunning() && localFlushSlot.isReady(nowNanos)) {
             sealBufferIfNeeded(pressure);
-            localFlushSlot.submitTask(planFlush(RowGroup::isInMemory, null));
+            List<RowGroup> buffers = table.getTracker().listLocalGroups();
+            buffers.removeIf(group -> !group.isInMemory());
+            localFlushSlot.submitTask(planFlush(buffers, null));
         }
         if ((isFollower || indexSlot.hasFailed()) && !indexSlot.isRunning() && localIndexSlot.isReady(nowNanos)) {
             localIndexSlot.submitTask(planIndexBuild(IndexRunTask.Destination.LOCAL, pressure));
@@ -192,10 +204,7 @@ final class TableMaintenance {
         if (table.getVersion().runs().length == 0 || !indexMergeSlot.isReady(nowNanos)) {
             return;
         }
-        long horizon = source.snapshots().getHorizon();
-        long undeletedRowCount = table.getGroups().stream()
-                .mapToLong(group -> group.countUndeletedRows(horizon))
-                .sum();
+        long undeletedRowCount = table.getTracker().countUndeletedRows(source.snapshots().getHorizon());
         List<IndexRun> runs = IndexPlanner.planMerge(
                 table.getVersion(), undeletedRowCount, configuration.indexRunRowCount(), context.role());
         if (!runs.isEmpty() && tryAcquireRewritePermit()) {
@@ -204,19 +213,32 @@ final class TableMaintenance {
     }
 
     private void startRewrite(UploadTerm term, long nowNanos) {
-        if (!rewriteSlot.isReady(nowNanos)
-                || nowNanos - nextRewritePlanningNanos < 0
-                || table.getGroups().isEmpty()
-                || !tryAcquireRewritePermit()) {
+        if (!rewriteSlot.isReady(nowNanos) || nowNanos - nextRewritePlanningNanos < 0) {
             return;
         }
-        List<RowGroup> files =
-                createPlanner().planRewrite(group -> context.role().isReferenceable(group.getObject()));
+        int groupCount = table.getVersion().groups().getSize();
+        int newestStart = Math.max(0, groupCount - REWRITE_WINDOW_SIZE);
+        long deadRowCount = table.getTracker().countUploadedDeadRows(source.snapshots().getHorizon());
+        if (deadRowCount != plannedDeadRowCount) {
+            plannedDeadRowCount = deadRowCount;
+            unplannedFileCount = newestStart;
+        }
+        int start = rewriteCursor < newestStart ? rewriteCursor : 0;
+        int end = Math.min(newestStart, start + REWRITE_WINDOW_SIZE);
+        FilePlanner.RewriteSearch search =
+                createPlanner().startRewriteSearch(deadRowCount, group -> context.role().isReferenceable(group.getObject()));
+        search.examineRanges(start, end);
+        search.examineRanges(newestStart, groupCount);
+        List<RowGroup> files = search.listBestFiles();
         if (files.isEmpty()) {
-            context.rewritePermits().release();
             nextRewritePlanningNanos = nowNanos + REWRITE_PLANNING_INTERVAL_NANOS;
-        } else {
+        } else if (tryAcquireRewritePermit()) {
+            plannedDeadRowCount = -1;
             rewriteSlot.submitRewrite(new FileWriteTask(source, table, files, context.role(), term));
+        }
+        if (!search.hasBestBefore(newestStart)) {
+            rewriteCursor = end;
+            unplannedFileCount = Math.min(unplannedFileCount, newestStart) - (end - start);
         }
     }
 

@@ -10,6 +10,11 @@ public interface Task {
     /** Applies the result in one short step. It is not called if the preparation failed or the store was closed. */
     void install();
 
+    /** Continues a long {@link #install} with another short step, and returns whether more remain. */
+    default boolean continueInstall() {
+        return false;
+    }
+
     /** Ends the task's reservations and frees what it has not installed. It is always called, last. */
     default void release() {}
 

@@ -5,7 +5,9 @@ import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.SnapshotRegistry;
+import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,9 @@ public final class UploaderRole {
     private @Nullable UploadTerm term;
     private @Nullable Set<ObjectName> committedNames = Set.of();
 
+    /** Changes whenever an object may have stopped being referenceable. */
+    private long generation;
+
     private final SnapshotRegistry snapshots;
 
     public UploaderRole(SnapshotRegistry snapshots) {
@@ -34,6 +39,7 @@ public final class UploaderRole {
 
     public void setTermNumber(long termNumber) {
         term = termNumber == 0 ? null : new UploadTerm(termNumber);
+        generation++;
         unannouncedUploads.clear();
         isCheckpointRequested = false;
     }
@@ -47,7 +53,9 @@ public final class UploaderRole {
     }
 
     /** Sets the objects of the last committed checkpoint, or null while its manifest is being read. */
+    @SuppressWarnings("ReferenceEquality") // The same set follows a chain of checkpoints, which keeps what is in use.
     public void setCommittedNames(@Nullable Set<ObjectName> names) {
+        generation += names == committedNames ? 0 : 1;
         committedNames = names;
     }
 
@@ -58,12 +66,18 @@ public final class UploaderRole {
                         || (committedNames != null && committedNames.contains(object.name())));
     }
 
+    /** Returns, in order, the row groups of {@code table} that the next checkpoint must upload. */
+    public List<RowGroup> listUnreferenceableGroups(TableStore table) {
+        return table.listUnreferenceableGroups(generation, group -> isReferenceable(group.getObject()));
+    }
+
     long getNextObjectNumber() {
         return term == null ? 0 : term.getNextNumber();
     }
 
+    /** Followers learn of packed files from the checkpoint that has written them. */
     void recordUpload(int tableId, @Nullable RangeObject object) {
-        if (object != null && object.name().uploadTerm() == getTermNumber()) {
+        if (object != null && object.slice() == null && object.name().uploadTerm() == getTermNumber()) {
             unannouncedUploads.add(new Announcement.Upload(tableId, object));
         }
     }

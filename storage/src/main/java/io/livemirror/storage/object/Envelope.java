@@ -18,10 +18,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** The trailer of index runs, deletion objects, manifests and announcements: CRC-32C of the payload, version, magic. */
+/** The trailer of announcements and of all objects but data files: CRC-32C of the payload, version, magic. */
 public final class Envelope {
     private static final int MAGIC = 0x4F534D4C;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int OLDEST_VERSION = 1;
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
     private static final int CHECKSUM_CHUNK_BYTES = 1 << 20;
     private static final ObjectMapper MAPPER = JsonMapper.builder()
@@ -69,7 +70,7 @@ public final class Envelope {
         ByteBuffer trailer = file.readTrailer(TRAILER_BYTES, MAGIC);
         int checksum = trailer.getInt();
         int version = trailer.getInt();
-        if (version != VERSION) {
+        if (version < OLDEST_VERSION || version > VERSION) {
             throw file.createVersionError(version, VERSION);
         }
         return checksum;

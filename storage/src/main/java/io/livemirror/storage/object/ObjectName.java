@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The name of a source's object, {@code TERM-NUMBER.KIND}. Names are never reused, and sort by when they were taken. */
 public record ObjectName(long uploadTerm, long number, Kind kind) implements Comparable<ObjectName> {
     private static final Pattern PATTERN =
-            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|index|deletions|checkpoint|position)");
+            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|pack|listing|index|deletions|checkpoint|position)");
     private static final Comparator<ObjectName> ORDER =
             Comparator.comparingLong(ObjectName::uploadTerm).thenComparingLong(ObjectName::number);
 
@@ -25,7 +25,11 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
         DELETIONS,
         CHECKPOINT,
         /** Where in the source's log the next checkpoint of the term was cut. */
-        POSITION
+        POSITION,
+        /** The small data files of one checkpoint, one after another. */
+        PACK,
+        /** Changes to the tables, files and runs of a chain of checkpoints. */
+        LISTING
     }
 
     /** Returns the name that {@code text} spells, or null if it is not a name. */
@@ -54,7 +58,7 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
 
     /** Returns whether the object only describes a checkpoint, so that a running replica can write a new one instead. */
     public boolean isCheckpointMetadata() {
-        return kind == Kind.CHECKPOINT || kind == Kind.DELETIONS || kind == Kind.POSITION;
+        return kind == Kind.CHECKPOINT || kind == Kind.DELETIONS || kind == Kind.LISTING || kind == Kind.POSITION;
     }
 
     /** Returns the start of the keys of a source's objects. */

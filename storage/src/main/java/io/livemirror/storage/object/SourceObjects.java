@@ -14,9 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -37,9 +39,11 @@ public final class SourceObjects {
     private final int sourceId;
     private final NavigableMap<ObjectName, String> damageByName = new ConcurrentSkipListMap<>();
 
-    /** Opens one data file or index run. */
-    public interface Opener<T> {
-        T openObject(RangeObject object) throws IOException;
+    private final Map<ObjectName, OpenPack> openPacks = new ConcurrentHashMap<>();
+
+    /** Opens or reads one object. */
+    public interface Opener<O, T> {
+        T openObject(O object) throws IOException;
     }
 
     public SourceObjects(
@@ -92,6 +96,13 @@ public final class SourceObjects {
         return name;
     }
 
+    public ObjectName uploadJson(Record value, UploadTerm term, ObjectName.Kind kind) throws IOException {
+        try (ObjectOutput output = createOutput()) {
+            output.write(Envelope.encodeJson(value));
+            return uploadObject(output, term, kind);
+        }
+    }
+
     /** Reads an open file. Its result owns the file, unless it throws. */
     public interface Parser<T> {
         T parseFile(CheckedFile file, BufferPool pool);
@@ -99,8 +110,32 @@ public final class SourceObjects {
 
     /** A corruption error means that the object itself is corrupt, and not only a local copy of it. */
     public <T> T openObject(ObjectName name, Caching caching, Parser<T> parser) throws IOException {
+        return openWithRefetch(name, _ -> parseObject(name, caching, parser));
+    }
+
+    /** Like {@link #openObject}, for one data file of a pack. */
+    public <T> T openPackedFile(ObjectName name, RangeObject.Slice slice, Parser<T> parser) throws IOException {
+        return openWithRefetch(name, _ -> {
+            OpenPack.PackedFile file = referencePack(name).openFile(slice);
+            T result = parseFile(new CheckedFile(file, formatKey(name), this::recordDamage), parser);
+            file.verifiedCopy = result instanceof VerifiedCopy copy ? copy : null;
+            return result;
+        });
+    }
+
+    /** The lock makes the files that are opened in parallel wait for one download. */
+    private synchronized OpenPack referencePack(ObjectName name) throws IOException {
+        OpenPack pack = openPacks.get(name);
+        if (pack == null || !pack.tryAddReference()) {
+            pack = new OpenPack(referenceObject(name, Caching.IMMEDIATE), closed -> openPacks.remove(name, closed));
+            openPacks.put(name, pack);
+        }
+        return pack;
+    }
+
+    private <T> T openWithRefetch(ObjectName name, Opener<ObjectName, T> opener) throws IOException {
         try {
-            return parseObject(name, caching, parser);
+            return opener.openObject(name);
         } catch (UnreadableFileException e) {
             if (!isRemote()) {
                 throw e;
@@ -108,7 +143,8 @@ public final class SourceObjects {
             // Even the size of the cached copy can be wrong.
             discardCachedCopy(name);
             damageByName.remove(name);
-            return parseObject(name, caching, parser);
+            openPacks.remove(name);
+            return opener.openObject(name);
         }
     }
 
@@ -121,9 +157,9 @@ public final class SourceObjects {
      * Opens {@code objects}, in parallel if the store is remote, and passes the results to {@code consumer} in order. After
      * a failure it still passes those that were opened, so that the caller can close them.
      */
-    public <T> void openObjects(List<RangeObject> objects, Opener<T> opener, Consumer<T> consumer) throws IOException {
+    public <O, T> void openObjects(List<O> objects, Opener<O, T> opener, Consumer<T> consumer) throws IOException {
         if (!isRemote()) {
-            for (RangeObject object : objects) {
+            for (O object : objects) {
                 consumer.accept(opener.openObject(object));
             }
             return;
@@ -139,8 +175,7 @@ public final class SourceObjects {
         }
     }
 
-    private static <T> Optional<T> tryOpen(
-            RangeObject object, Opener<T> opener, AtomicReference<@Nullable Exception> failure) {
+    private static <O, T> Optional<T> tryOpen(O object, Opener<O, T> opener, AtomicReference<@Nullable Exception> failure) {
         try {
             return failure.get() == null
                     ? Optional.of(IoClass.MAINTENANCE.callAction(() -> opener.openObject(object)))

@@ -13,6 +13,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
+import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.VerifiedCopy;
 import java.io.IOException;
@@ -47,6 +48,14 @@ public final class FileData extends RowData implements VerifiedCopy {
 
     public static FileData openObject(SourceObjects objects, ObjectName name, Caching caching) throws IOException {
         return objects.openObject(name, caching, FileData::new);
+    }
+
+    /** Opens a data file that is an object of its own, or a part of a pack. */
+    public static FileData openFile(SourceObjects objects, RangeObject file, Caching caching) throws IOException {
+        RangeObject.Slice slice = file.slice();
+        return slice == null
+                ? openObject(objects, file.name(), caching)
+                : objects.openPackedFile(file.name(), slice, FileData::new);
     }
 
     /** Keeps what has been written to {@code output} on the local disk. {@code name} identifies it in errors. */

@@ -34,6 +34,8 @@ public final class RowGroup {
     private int deletedCount;
     private long firstVersionNumber;
     private boolean isReserved;
+    private boolean isWatched;
+    private boolean isRetired;
 
     private RowGroup(
             long firstRowId,
@@ -329,6 +331,11 @@ public final class RowGroup {
         }
     }
 
+    /** Returns the size of {@code rowCount} average rows. */
+    public long estimateBytes(int rowCount) {
+        return data.getByteSize() * rowCount / Math.max(1, data.getRowCount());
+    }
+
     /** Returns the number of the first source version that has this row group. */
     public long getFirstVersionNumber() {
         return firstVersionNumber;
@@ -345,5 +352,23 @@ public final class RowGroup {
 
     public void setReserved(boolean reserved) {
         isReserved = reserved;
+    }
+
+    /** Returns whether the row group is queued for garbage collection. */
+    public boolean isWatched() {
+        return isWatched;
+    }
+
+    public void setWatched(boolean watched) {
+        isWatched = watched;
+    }
+
+    /** Returns whether the row group has been removed from its table. */
+    public boolean isRetired() {
+        return isRetired;
+    }
+
+    public void markRetired() {
+        isRetired = true;
     }
 }

@@ -14,12 +14,12 @@ import io.livemirror.storage.memory.ReferenceCounted;
 import io.livemirror.storage.rowgroup.RowGroup;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
 
     long getVersionNumber() {
         SourceVersion pinned = version;
-        return pinned == null ? PinSet.UNKNOWN_VERSION : pinned.number();
+        return pinned == null ? PinSet.UNKNOWN_VERSION : pinned.number;
     }
 
     @Override
@@ -74,7 +74,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public List<RowGroupView> getRowGroups(int tableId) {
         TableVersion table = findTable(tableId);
-        return table == null ? List.of() : readFiles(() -> createViews(table, _ -> true));
+        return table == null ? List.of() : readFiles(() -> createViews(table, table.groups().listGroups()));
     }
 
     /** The hash table belongs to the replay thread, so the row groups that runs do not cover are all returned. */
@@ -101,26 +101,29 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         coder.computeCodes(coder.normalizeKeys(keys.columns(), codes.length), 0, codes.length, codes, 0);
         PairArray matches = new PairArray(codes.length);
         new RunProber().findEntries(table.runs(), codes, Vectors.createRange(0, codes.length), codes.length, matches);
-        Set<RowGroup> matchedGroups = new HashSet<>();
+        Set<RowGroup> matchedGroups = new TreeSet<>(RowGroupList.ORDER);
+        matchedGroups.addAll(table.groups().findOverlapping(table.coveredEndRowId(), Long.MAX_VALUE));
         for (int index = 0; index < matches.getSize(); index++) {
             RowGroup group = table.groups().findGroup(matches.getValue(index));
             if (group != null && group.getRowIds().findRowIndex(matches.getValue(index)) >= 0) {
                 matchedGroups.add(group);
             }
         }
-        return createViews(
-                table, group -> group.getEndRowId() > table.coveredEndRowId() || matchedGroups.contains(group));
+        return createViews(table, matchedGroups);
     }
 
-    private List<RowGroupView> createViews(TableVersion table, Predicate<RowGroup> filter) {
+    private List<RowGroupView> createViews(TableVersion table, Collection<RowGroup> groups) {
         long floorRowId = table.findEpoch(timestamp).floorRowId();
         long endRowId = table.timeline().findEndRowId(timestamp);
         List<RowGroupView> views = new ArrayList<>();
-        for (RowGroup group : table.groups().findOverlapping(floorRowId, endRowId)) {
+        for (RowGroup group : groups) {
+            if (group.getEndRowId() <= floorRowId || group.getFirstRowId() >= endRowId) {
+                continue;
+            }
             int rowCount = endRowId >= group.getEndRowId()
                     ? group.getEndRowIndex()
                     : group.getRowIds().countRowsBefore(endRowId);
-            if (rowCount > 0 && filter.test(group)) {
+            if (rowCount > 0 ) {
                 views.add(new PinnedRowGroup(this, group, rowCount));
             }
         }
@@ -130,8 +133,8 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     /** Returns the table's structure at the time of the pin, whose files stay open until it is closed. */
     public @Nullable TableVersion findTable(int tableId) {
         SourceVersion pinned = Objects.requireNonNull(version);
-        TableVersion table = pinned.tables().get(tableId);
-        if (table == null && pinned.droppedTableIds().contains(tableId)) {
+        TableVersion table = registry.findTable(pinned, tableId);
+        if (table == null && pinned.droppedTableIds.contains(tableId)) {
             throw new LivemirrorException(
                     SqlState.UNDEFINED_TABLE, "the table with id %d has been dropped".formatted(tableId));
         }

@@ -18,10 +18,7 @@ public final class PinSet {
         }
     }
 
-    /** Adds a timestamp whose later deletions every row group must keep. */
-    public void addGlobalPin(long timestamp) {
-        pins.addPair(timestamp, UNKNOWN_VERSION);
-    }
+    
 
     /** Returns whether a pin has a version from {@code firstVersionNumber} to {@code endVersionNumber}, exclusive. */
     boolean hasPinInVersions(long firstVersionNumber, long endVersionNumber) {

@@ -9,6 +9,10 @@ import java.util.function.Supplier;
 
 /** The row groups and index runs that have been replaced, until no pin has a version that includes them. */
 public final class RetiredParts {
+    /** A checkpoint of many tables, or a truncation, retires thousands of row groups at once. */
+    private static final int MAX_FREED_GROUP_COUNT = 64;
+
+    private final Queue<RowGroup> releasedGroups = new ConcurrentLinkedQueue<>();
     private final Queue<RetiredGroup> groups = new ConcurrentLinkedQueue<>();
     private final Queue<RetiredRun> runs = new ConcurrentLinkedQueue<>();
 
@@ -40,7 +44,7 @@ public final class RetiredParts {
             if (!retired.group.isReserved()
                     && !pins.hasPinInVersions(retired.group.getFirstVersionNumber(), retired.endVersionNumber)) {
                 iterator.remove();
-                retired.group.releaseResources();
+                releasedGroups.add(retired.group);
             }
         }
         for (var iterator = runs.iterator(); iterator.hasNext(); ) {
@@ -50,6 +54,18 @@ public final class RetiredParts {
                 retired.run.close();
             }
         }
+    }
+
+    /** Frees some of the row groups that no pin can read, and returns whether more remain. */
+    public boolean freeReleasedGroups() {
+        for (int count = 0; count < MAX_FREED_GROUP_COUNT; count++) {
+            RowGroup group = releasedGroups.poll();
+            if (group == null) {
+                return false;
+            }
+            group.releaseResources();
+        }
+        return true;
     }
 
     long sumRetainedBytes(long versionNumber) {

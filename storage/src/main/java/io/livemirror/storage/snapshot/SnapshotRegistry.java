@@ -1,7 +1,6 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.SourceStore;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +18,8 @@ public final class SnapshotRegistry {
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
     private final RetiredParts retiredParts = new RetiredParts();
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
-    private volatile SourceVersion version = new SourceVersion(0, Map.of(), Set.of());
+    private final Map<Integer, Integer> slotsByTableId = new ConcurrentHashMap<>();
+    private volatile SourceVersion version = SourceVersion.INITIAL;
     private volatile long watermark = SourceStore.NO_TIMESTAMP;
     private volatile long horizon = SourceStore.NO_TIMESTAMP;
     private volatile boolean isClosed;
@@ -56,25 +56,33 @@ public final class SnapshotRegistry {
     }
 
     public Set<Integer> getDroppedTableIds() {
-        return version.droppedTableIds();
+        return version.droppedTableIds;
     }
 
     /** Publishes a new version of a table and returns the number of the source version that has it. */
     public long publishTable(int tableId, TableVersion table) {
-        Map<Integer, TableVersion> tables = new HashMap<>(version.tables());
-        tables.put(tableId, table);
-        version = new SourceVersion(version.number() + 1, tables, version.droppedTableIds());
-        return version.number();
+        return publishSlot(tableId, table, version.droppedTableIds);
     }
 
     /** Publishes the removal of a table and returns the number of the first source version without it. */
     public long publishDrop(int tableId) {
-        Map<Integer, TableVersion> tables = new HashMap<>(version.tables());
-        tables.remove(tableId);
-        Set<Integer> droppedTableIds = new HashSet<>(version.droppedTableIds());
+        Set<Integer> droppedTableIds = new HashSet<>(version.droppedTableIds);
         droppedTableIds.add(tableId);
-        version = new SourceVersion(version.number() + 1, tables, droppedTableIds);
-        return version.number();
+        return publishSlot(tableId, null, droppedTableIds);
+    }
+
+    private long publishSlot(int tableId, @Nullable TableVersion table, Set<Integer> droppedTableIds) {
+        int nextSlot = slotsByTableId.size();
+        int slot = slotsByTableId.computeIfAbsent(tableId, _ -> nextSlot);
+        SourceVersion next = version.createSuccessor(slot, table, droppedTableIds);
+        version = next;
+        return next.number;
+    }
+
+    @Nullable
+    TableVersion findTable(SourceVersion pinned, int tableId) {
+        Integer slot = slotsByTableId.get(tableId);
+        return slot == null ? null : pinned.findTable(slot);
     }
 
     /** Returns null if {@code timestamp} is not readable. Thread-safe. */
@@ -113,6 +121,9 @@ public final class SnapshotRegistry {
     /** Frees the retired parts that no pin can read. For the replay thread, and for any thread once closed. */
     public void releaseUnpinnedParts() {
         retiredParts.releaseUnpinned(this::capturePins);
+        while (retiredParts.freeReleasedGroups() && isClosed) {
+            // An open store frees the rest in later steps.
+        }
     }
 
     /** Refuses new pins. Each remaining pin then frees what it kept when it is closed. */

@@ -293,7 +293,7 @@ final class ChangeReplayer {
             if (group == null) {
                 return RecentKeyTable.NO_ROW;
             }
-            group.deleteRow(locator.getRowIndex(probeIndex), timestamp);
+            table.getTracker().deleteRow(group, locator.getRowIndex(probeIndex), locator.getRowId(probeIndex), timestamp);
             return locator.getRowId(probeIndex);
         }
 
@@ -332,7 +332,7 @@ final class ChangeReplayer {
             long rowId = sliceFirstRowId + rowOffset;
             RowGroup group = Objects.requireNonNull(activeGroup);
             timeline.recordInsertion(timestamp, rowId);
-            group.deleteRow(group.getRowIds().findRowIndex(rowId), timestamp);
+            table.getTracker().deleteRow(group, group.getRowIds().findRowIndex(rowId), rowId, timestamp);
             table.changeState(timestamp, table.getCurrentEpoch().loading(), true);
         }
 

@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.WeakHashMap;
 
 /** Lets all sources share one copy of a table's definition, which replay then finds in the processor's cache. */
-final class SchemaInterner {
+public final class SchemaInterner {
     private static final Map<TableSchema, WeakReference<TableSchema>> SCHEMAS = new WeakHashMap<>();
 
     private SchemaInterner() {}
 
-    static synchronized TableSchema internSchema(TableSchema schema) {
+    public static synchronized TableSchema internSchema(TableSchema schema) {
         TableSchema shared = SCHEMAS.computeIfAbsent(schema, WeakReference::new).get();
         return shared == null ? schema : shared;
     }

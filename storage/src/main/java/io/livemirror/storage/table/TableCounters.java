@@ -8,11 +8,11 @@ import io.livemirror.core.type.PhysicalType;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.snapshot.TableVersion;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Counts the files installed in one table, and derives its statistics. Those read no row data, so they need no pin. */
@@ -33,15 +33,20 @@ public final class TableCounters {
         }
     }
 
-    TableStatistics computeStatistics(TableSchema schema, TableVersion version) {
-        List<RowGroup> groups = version.groups().getAll();
+    TableStatistics computeStatistics(TableSchema schema, TableVersion version, GroupTracker tracker) {
+        RowGroupList groups = version.groups();
         TableEpoch epoch = version.epochs().getLast();
-        long liveRowCount = 0;
-        long storedRowCount = 0;
-        long deadFileRowCount = 0;
-        long fileBytes = 0;
-        int fileCount = 0;
-        for (RowGroup group : groups) {
+        GroupTracker.Totals totals = tracker.getTotals();
+        long storedRowCount = totals.uploadedRowCount();
+        long deadFileRowCount = tracker.getUploadedDeadRowCount();
+        for (RowGroup truncated : groups.findOverlapping(0, epoch.floorRowId())) {
+            deadFileRowCount += truncated.getObject() == null ? 0 : truncated.getLiveRowCount();
+        }
+        deadFileRowCount = Math.clamp(deadFileRowCount, 0, storedRowCount);
+        long liveRowCount = storedRowCount - deadFileRowCount;
+        long fileBytes = totals.uploadedBytes();
+        int fileCount = totals.uploadedFileCount();
+        for (RowGroup group : totals.localGroups().listGroups()) {
             int groupStoredCount = group.getStoredRowCount();
             int groupLiveCount = group.getFirstRowId() < epoch.floorRowId()
                     ? 0
@@ -59,7 +64,7 @@ public final class TableCounters {
                 epoch.getState(),
                 liveRowCount,
                 storedRowCount - liveRowCount,
-                groups.size(),
+                groups.getSize(),
                 fileCount,
                 fileBytes,
                 Arrays.stream(version.runs()).mapToLong(IndexRun::getByteSize).sum(),
@@ -70,11 +75,11 @@ public final class TableCounters {
                 sampleColumnRanges(schema, groups));
     }
 
-    private static Map<Integer, ColumnStatistics> sampleColumnRanges(TableSchema schema, List<RowGroup> groups) {
+    private static Map<Integer, ColumnStatistics> sampleColumnRanges(TableSchema schema, RowGroupList groups) {
         Map<Integer, ColumnStatistics> ranges = new HashMap<>();
-        int sampleCount = Math.min(SAMPLED_GROUP_COUNT, groups.size());
+        int sampleCount = Math.min(SAMPLED_GROUP_COUNT, groups.getSize());
         for (int sampleIndex = 0; sampleIndex < sampleCount; sampleIndex++) {
-            RowGroup group = groups.get(sampleIndex * (groups.size() - 1) / Math.max(1, sampleCount - 1));
+            RowGroup group = groups.getGroup(sampleIndex * (groups.getSize() - 1) / Math.max(1, sampleCount - 1));
             for (ColumnSchema column : schema.columns()) {
                 EncodedColumn stored = group.getData().peekColumn(column.id());
                 if (stored != null

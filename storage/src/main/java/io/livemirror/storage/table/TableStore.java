@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** One table of one source. The replay thread changes it, and publishes each change of structure as a new version. */
 public final class TableStore {
@@ -32,6 +33,7 @@ public final class TableStore {
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
     private final TableCounters counters = new TableCounters();
+    private final GroupTracker tracker = new GroupTracker();
     private volatile TableSchema schema;
     private volatile TableVersion version;
     private boolean isClosed;
@@ -61,8 +63,16 @@ public final class TableStore {
         return version;
     }
 
-    public List<RowGroup> getGroups() {
-        return version.groups().getAll();
+    public GroupTracker getTracker() {
+        return tracker;
+    }
+
+    /**
+     * Returns, in order, the row groups that {@code isReferenceable} rejects. One that it has accepted is tested again
+     * only in another {@code generation}.
+     */
+    public List<RowGroup> listUnreferenceableGroups(long generation, Predicate<RowGroup> isReferenceable) {
+        return tracker.listUnreferenceableGroups(version.groups(), generation, isReferenceable);
     }
 
     public InsertionTimeline getTimeline() {
@@ -156,6 +166,7 @@ public final class TableStore {
                 timeline,
                 version.keyCoder()));
         sourceFileBytes.addAndGet(sumFileBytes(added) - sumFileBytes(removed));
+        tracker.recordReplacement(removed, added);
         added.forEach(group -> group.setFirstVersionNumber(versionNumber));
         for (RowGroup group : removed) {
             group.sealAt(getNextRowId());
@@ -166,10 +177,11 @@ public final class TableStore {
     }
 
     private static long sumFileBytes(List<RowGroup> groups) {
-        return groups.stream()
-                .filter(group -> !group.isInMemory())
-                .mapToLong(group -> group.getData().getByteSize())
-                .sum();
+        long byteCount = 0;
+        for (RowGroup group : groups) {
+            byteCount += group.isInMemory() ? 0 : group.getData().getByteSize();
+        }
+        return byteCount;
     }
 
     /**
@@ -303,18 +315,19 @@ public final class TableStore {
 
     /** Thread-safe; on another thread than the replay thread the counts can be slightly out of date. */
     public TableStatistics computeStatistics() {
-        return counters.computeStatistics(schema, version);
+        return counters.computeStatistics(schema, version, tracker);
     }
 
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
         isClosed = true;
         context.snapshots().getCorruptions().remove(id);
-        sourceFileBytes.addAndGet(-sumFileBytes(getGroups()));
+        List<RowGroup> groups = version.groups().listGroups();
+        sourceFileBytes.addAndGet(-sumFileBytes(groups));
         sealBuffer();
         recentKeys.close();
         long nowNanos = context.clock().getMonotonicNanos();
-        for (RowGroup group : getGroups()) {
+        for (RowGroup group : groups) {
             context.snapshots().getRetiredParts().retireGroup(group, endVersionNumber, nowNanos);
         }
         for (IndexRun run : version.runs()) {

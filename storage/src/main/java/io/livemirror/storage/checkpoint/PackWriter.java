@@ -1,0 +1,60 @@
+package io.livemirror.storage.checkpoint;
+
+import io.livemirror.storage.maintenance.FileWriteTask;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.ObjectOutput;
+import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.object.SourceObjects;
+import io.livemirror.storage.object.UploadTerm;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** Uploads the small data files of a checkpoint together, so that requests follow the bytes and not the tables. */
+final class PackWriter {
+    private static final long MAX_FILE_BYTES = 512 << 10;
+
+    /** A replica fetches a pack whole, and keeps it on its disk. */
+    private static final long TARGET_PACK_BYTES = 8 << 20;
+
+    private record Member(FileWriteTask flush, long offset, long byteCount) {}
+
+    private PackWriter() {}
+
+    /** Prepares all {@code flushes}. */
+    static void prepareFlushes(SourceObjects objects, UploadTerm term, List<FileWriteTask> flushes) throws IOException {
+        Queue<FileWriteTask> smallFlushes = new ArrayDeque<>(flushes);
+        smallFlushes.removeIf(flush -> flush.estimateBytes() > MAX_FILE_BYTES);
+        while (smallFlushes.size() > 1) {
+            uploadPack(objects, term, smallFlushes);
+        }
+        for (FileWriteTask flush : flushes) {
+            flush.prepare();
+        }
+    }
+
+    private static void uploadPack(SourceObjects objects, UploadTerm term, Queue<FileWriteTask> remaining)
+            throws IOException {
+        try (ObjectOutput output = objects.createOutput()) {
+            List<Member> members = new ArrayList<>();
+            while (!remaining.isEmpty() && output.getPosition() < TARGET_PACK_BYTES) {
+                FileWriteTask flush = remaining.remove();
+                long offset = output.getPosition();
+                if (flush.writeFile(output)) {
+                    members.add(new Member(flush, offset, output.getPosition() - offset));
+                }
+            }
+            if (members.isEmpty()) {
+                return;
+            }
+            long packByteCount = output.getPosition();
+            output.writeTrailer();
+            ObjectName name = objects.uploadObject(output, term, ObjectName.Kind.PACK);
+            for (Member member : members) {
+                member.flush.setPack(name, new RangeObject.Slice(member.offset, member.byteCount, packByteCount));
+            }
+        }
+    }
+}
