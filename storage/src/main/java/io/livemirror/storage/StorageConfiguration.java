@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param maxBufferRowCount the rows of a large table's write buffer; a power of two
  * @param maxFileRowCount the most rows that a merge puts in one row group
  * @param indexRunRowCount how many recent keys a table keeps in memory before they are written to an index run
+ * @param indexMergeEntryCount how many entries one step of a merge of index runs reads
  * @param historyWindow how long deletion timestamps are kept below the horizon, for the aggregate cache
  * @param keyHashBits the width of hashed key codes. It is part of the stored format; only tests change it.
  */
@@ -20,8 +21,7 @@ public record StorageConfiguration(
         long memoryLimitBytes,
         int maxBufferRowCount,
         int maxFileRowCount,
-        int indexRunRowCount,
-        Duration historyWindow,
+        int indexRunRowCount, int indexMergeEntryCount, Duration historyWindow,
         int keyHashBits) {
     public StorageConfiguration {
         if (Integer.bitCount(maxBufferRowCount) != 1) {
@@ -34,6 +34,6 @@ public record StorageConfiguration(
         // A hundred busy tables then keep their recent keys in under half of the budget.
         int indexRunRowCount = Math.clamp(memoryLimitBytes / 10_000, 1 << 14, 1 << 20);
         return new StorageConfiguration(
-                spillDirectory, memoryLimitBytes, 1 << 15, 1 << 19, indexRunRowCount, Duration.ofMillis(2500), 48);
+                spillDirectory, memoryLimitBytes, 1 << 15, 1 << 19, indexRunRowCount, 1 << 22, Duration.ofMillis(2500), 48);
     }
 }

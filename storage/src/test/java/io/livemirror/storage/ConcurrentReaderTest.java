@@ -47,7 +47,7 @@ class ConcurrentReaderTest {
     @Test
     void seesExactlyItsSnapshot(@TempDir Path directory) throws Exception {
         StorageConfiguration configuration =
-                new StorageConfiguration(directory, 1 << 20, 4096, 8192, 2048, Duration.ZERO, 48);
+                new StorageConfiguration(directory, 1 << 20, 4096, 8192, 2048, 3000, Duration.ZERO, 48);
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             StorageEngine engine =
                     new LocalStorageEngine(configuration, Disk.LOCAL, new MemoryObjectStore(), clock, threads);

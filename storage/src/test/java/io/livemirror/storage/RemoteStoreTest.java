@@ -81,7 +81,8 @@ class RemoteStoreTest extends ReplicaPairTest {
 
         pair.objectStore.delete("holds/7/backup");
         advanceSeconds(1);
-        assertThat(pair.objectStore.listKeys("")).doesNotContainAnyElementsOf(keys);
+        // The newest checkpoint extends the first listing.
+        assertThat(pair.objectStore.listKeys("")).filteredOn(keys::contains).singleElement().asString().endsWith(".listing");
     }
 
     @Test

@@ -328,6 +328,7 @@ public final class CheckpointCoordinator {
                 unreadName = null;
                 unreadableName = null;
                 role.setCommittedNames(read.state.getReferencedNames());
+ role.setFirstRetainedName(read.state.getFirstRetainedName());
             }
         }
 

@@ -17,7 +17,6 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,10 +52,11 @@ record TableCut(
                     .planFlushes(pending)
                     .forEach(sources -> flushes.add(new FileWriteTask(context, table, sources, role, term)));
         }
-        List<RangeObject> runs = new ArrayList<>();
+        List<RangeObject> runs = table.getIncompleteRuns().listObjects();
+        runs.removeIf(segment -> !role.isReferenceable(segment));
         for (IndexRun run : version.runs()) {
-            if (role.isReferenceable(run.getObject())) {
-                runs.add(Objects.requireNonNull(run.getObject()));
+            if (role.isRunReferenceable(run)) {
+                runs.addAll(run.getObjects());
             }
         }
         return new TableCut(

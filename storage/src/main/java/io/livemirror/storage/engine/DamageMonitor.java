@@ -77,7 +77,7 @@ final class DamageMonitor {
         return tables.getTables().stream()
                 .flatMap(table -> Stream.concat(
                         table.getVersion().groups().listGroups().stream().flatMap(group -> Stream.ofNullable(group.getObject())),
-                        Arrays.stream(table.getVersion().runs()).flatMap(run -> Stream.ofNullable(run.getObject()))))
+                        Arrays.stream(table.getVersion().runs()).flatMap(run -> run.getObjects().stream())))
                 .map(RangeObject::name)
                 .collect(Collectors.toSet());
     }

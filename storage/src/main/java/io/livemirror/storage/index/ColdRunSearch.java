@@ -102,7 +102,7 @@ public final class ColdRunSearch {
     }
 
     private PagedRange getPayload() {
-        return runs[runIndex].getPayload();
+        return runs[runIndex].getPayload(partitionIndex);
     }
 
     private boolean requestDirectory(RunPartition partition, PageLoader pages) {

@@ -11,22 +11,27 @@ import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable (key code, row id) entries of one row id range, sorted by code, in a file. An entry whose row has
- * since been deleted is skipped by its reader, so runs have no tombstones.
+ * The immutable (key code, row id) entries of one row id range, sorted by code. An entry whose row has since been
+ * deleted is skipped by its reader, so runs have no tombstones. A large run is several files, its <em>segments</em>, each
+ * with a range of codes.
  *
- * <p>The payload is the {@link RunPartition}s; then the minimum code, maximum code and entry count of each; then the
+ * <p>A file's payload is the {@link RunPartition}s; then the minimum code, maximum code and entry count of each; then the
  * first row id, the end row id and the partition count; all as 64-bit integers.
  */
 public final class IndexRun implements AutoCloseable {
     private static final int LONGS_PER_RECORD = 3;
     private static final int LONGS_PER_SUMMARY = 4;
 
-    private final CheckedFile file;
-    private final PagedRange payload;
-    private final @Nullable RangeObject object;
+    private final List<RunFile> files;
+
+    /** For each partition, the payload of its file. */
+    private final PagedRange[] payloads;
+
+    private final List<RangeObject> objects;
 
     private final long firstRowId;
     private final long endRowId;
@@ -39,18 +44,22 @@ public final class IndexRun implements AutoCloseable {
 
     private long firstVersionNumber;
 
+    private record RunFile(CheckedFile content, PagedRange payload) {}
+
     /** Verifies and opens the run in {@code file}, which it then owns. {@code object} is null for a local run. */
     IndexRun(CheckedFile file, BufferPool pool, @Nullable RangeObject object) {
-        this.file = file;
-        this.object = object;
+        objects = object == null ? List.of() : List.of(object);
         file.file().retainFrom(0);
-        payload = Envelope.openPayload(file, pool);
+        PagedRange payload = Envelope.openPayload(file, pool);
+        files = List.of(new RunFile(file, payload));
         payload.preloadPages();
         long[] footer = readRecords(payload, 1);
         firstRowId = footer[0];
         endRowId = footer[1];
         partitions = new RunPartition[(int) footer[2]];
         summaries = new long[partitions.length * LONGS_PER_SUMMARY];
+        payloads = new PagedRange[partitions.length];
+        Arrays.fill(payloads, payload);
         long[] records = readRecords(payload, partitions.length + 1);
         long position = 0;
         long totalCount = 0;
@@ -67,6 +76,27 @@ public final class IndexRun implements AutoCloseable {
         entryCount = totalCount;
         minCode = totalCount == 0 ? Long.MAX_VALUE : partitions[0].minCode;
         maxCode = totalCount == 0 ? Long.MIN_VALUE : partitions[partitions.length - 1].maxCode;
+    }
+
+    /** Takes over the files of all {@code segments} of a run, which are ordered by code. */
+    IndexRun(List<IndexRun> segments) {
+        files = segments.stream().flatMap(segment -> segment.files.stream()).toList();
+        objects = segments.stream().flatMap(segment -> segment.objects.stream()).toList();
+        firstRowId = segments.getFirst().firstRowId;
+        endRowId = segments.getFirst().endRowId;
+        entryCount = segments.stream().mapToLong(IndexRun::getEntryCount).sum();
+        minCode = segments.stream().mapToLong(segment -> segment.minCode).min().orElseThrow();
+        maxCode = segments.stream().mapToLong(segment -> segment.maxCode).max().orElseThrow();
+        partitions = new RunPartition[segments.stream().mapToInt(segment -> segment.partitions.length).sum()];
+        payloads = new PagedRange[partitions.length];
+        summaries = new long[partitions.length * LONGS_PER_SUMMARY];
+        int offset = 0;
+        for (IndexRun segment : segments) {
+            System.arraycopy(segment.partitions, 0, partitions, offset, segment.partitions.length);
+            System.arraycopy(segment.payloads, 0, payloads, offset, segment.payloads.length);
+            System.arraycopy(segment.summaries, 0, summaries, offset * LONGS_PER_SUMMARY, segment.summaries.length);
+            offset += segment.partitions.length;
+        }
     }
 
     public static IndexRun openObject(SourceObjects objects, RangeObject object) throws IOException {
@@ -86,8 +116,8 @@ public final class IndexRun implements AutoCloseable {
         return values;
     }
 
-    PagedRange getPayload() {
-        return payload;
+    PagedRange getPayload(int partitionIndex) {
+        return payloads[partitionIndex];
     }
 
     RunPartition[] getPartitions() {
@@ -96,12 +126,12 @@ public final class IndexRun implements AutoCloseable {
 
     /** Returns a meaningless value that depends on the array lengths, on which {@link #touchSummaries} branches. */
     long touchArrayLengths() {
-        return (long) summaries.length + partitions.length + payload.getByteSize();
+        return (long) summaries.length + partitions.length + payloads.length;
     }
 
     /** Returns a meaningless value that depends on the lines that a search for partitions reads. */
     long touchSummaries() {
-        return CacheLines.touchArray(summaries) + payload.touchPageSlot(0);
+        return CacheLines.touchArray(summaries) + (payloads.length == 0 ? 0 : payloads[0].touchPageSlot(0));
     }
 
     /** Stores those of the first {@code count} of {@code indexes} whose codes are in bounds, and returns how many. */
@@ -147,9 +177,9 @@ public final class IndexRun implements AutoCloseable {
                 + (long) CodeHashes.getFilterWordIndex(hash, (int) summaries[offset + 3]) * Long.BYTES;
     }
 
-    /** Returns the uploaded object, or null if the run is a local file. */
-    public @Nullable RangeObject getObject() {
-        return object;
+    /** Returns the uploaded objects, oldest first, or none if the run is a local file. */
+    public List<RangeObject> getObjects() {
+        return objects;
     }
 
     public long getFirstRowId() {
@@ -165,7 +195,7 @@ public final class IndexRun implements AutoCloseable {
     }
 
     public long getByteSize() {
-        return file.file().getByteSize();
+        return files.stream().mapToLong(file -> file.content.file().getByteSize()).sum();
     }
 
     /** Returns the number of the first source version that has this run. */
@@ -179,7 +209,9 @@ public final class IndexRun implements AutoCloseable {
 
     @Override
     public void close() {
-        payload.releasePages();
-        file.close();
+        for (RunFile file : files) {
+ file.payload.releasePages();
+ file.content.close();
+}
     }
 }

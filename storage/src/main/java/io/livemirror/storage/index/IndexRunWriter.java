@@ -4,7 +4,6 @@ import io.livemirror.core.file.SequentialReader;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.ObjectOutput;
 import java.io.IOException;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -33,44 +32,43 @@ public final class IndexRunWriter {
     }
 
     /**
-     * Writes the merged entries of {@code runs}, which must be the only entries of the run.
+     * Writes the merged entries of {@code runs} from {@code minCode}, which must be the only entries of the file. It
+     * stops between two codes once it has read {@code maxEntryCount} entries.
      *
      * @param runs ordered by row id; where their ranges overlap, the entries of the earlier one are used
      * @param filter selects the row ids to keep
+     * @return the last code that the file covers, which is {@link Long#MAX_VALUE} if no entry remains
      */
-    public void mergeRuns(List<IndexRun> runs, LongPredicate filter) throws IOException {
-        List<SequentialReader> readers =
-                runs.stream().map(run -> new SequentialReader(run.getPayload())).toList();
-        try {
-            mergeEntries(runs, readers.iterator(), filter);
-        } finally {
-            readers.forEach(SequentialReader::close);
-        }
-    }
-
-    private void mergeEntries(List<IndexRun> runs, Iterator<SequentialReader> readers, LongPredicate filter)
-            throws IOException {
+    public long mergeRuns(List<IndexRun> runs, long minCode, int maxEntryCount, LongPredicate filter) throws IOException {
         RunCursor[] cursors = new RunCursor[runs.size()];
         int cursorCount = 0;
         long minRowId = firstRowId;
         for (IndexRun run : runs) {
-
-            RunCursor cursor = new RunCursor(run.getPartitions(), readers.next(), minRowId, filter);
-            if (cursor.advanceEntry()) {
+            RunCursor cursor = new RunCursor(run, minRowId);
+            if (cursor.seekCode(minCode)) {
                 cursors[cursorCount++] = cursor;
             }
             minRowId = Math.max(minRowId, run.getEndRowId());
         }
-        while (cursorCount > 0) {
+        long lastCode = minCode;
+        for (long readCount = 0; cursorCount > 0; readCount++) {
             int lowest = 0;
             for (int index = 1; index < cursorCount; index++) {
                 lowest = cursors[index].code < cursors[lowest].code ? index : lowest;
             }
-            addEntry(cursors[lowest].code, cursors[lowest].rowId);
-            if (!cursors[lowest].advanceEntry()) {
+            RunCursor cursor = cursors[lowest];
+            if (readCount >= maxEntryCount && cursor.code != lastCode) {
+                return lastCode;
+            }
+            lastCode = cursor.code;
+            if (cursor.rowId >= cursor.minRowId && cursor.rowId < endRowId && filter.test(cursor.rowId)) {
+                addEntry(cursor.code, cursor.rowId);
+            }
+            if (!cursor.advanceEntry()) {
                 cursors[lowest] = cursors[--cursorCount];
             }
         }
+        return Long.MAX_VALUE;
     }
 
     private void addEntry(long code, long rowId) throws IOException {
@@ -124,38 +122,47 @@ public final class IndexRunWriter {
         partitionRecords.add(first).add(second).add(third);
     }
 
-    /** Iterates over the kept entries of one run. */
+    /** Iterates over the entries of one run. */
     private static final class RunCursor {
-        private final RunPartition[] partitions;
-        private final SequentialReader reader;
+        private final IndexRun run;
         private final long minRowId;
-        private final LongPredicate filter;
         private final PairArray entries = new PairArray(1024);
         private int nextPartitionIndex;
         private int nextEntryIndex;
         private long code;
         private long rowId;
 
-        RunCursor(RunPartition[] partitions, SequentialReader reader, long minRowId, LongPredicate filter) {
-            this.partitions = partitions;
-            this.reader = reader;
+        RunCursor(IndexRun run, long minRowId) {
+            this.run = run;
             this.minRowId = minRowId;
-            this.filter = filter;
+        }
+
+        /** Moves to the first entry whose code is at least {@code minCode}, and returns whether there is one. */
+        boolean seekCode(long minCode) {
+            int[] partitionIndexes = new int[1];
+            run.findPartitionIndexes(new long[] {minCode}, new int[1], 1, partitionIndexes);
+            nextPartitionIndex = partitionIndexes[0];
+            while (advanceEntry()) {
+                if (code >= minCode) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         boolean advanceEntry() {
-            do {
-                if (nextEntryIndex == entries.getSize()) {
-                    if (nextPartitionIndex == partitions.length) {
-                        return false;
-                    }
-                    entries.clear();
-                    partitions[nextPartitionIndex++].decodeEntries(reader, entries);
-                    nextEntryIndex = 0;
+            if (nextEntryIndex == entries.getSize()) {
+                if (nextPartitionIndex == run.getPartitions().length) {
+                    return false;
                 }
-                code = entries.getKey(nextEntryIndex);
-                rowId = entries.getValue(nextEntryIndex++);
-            } while (rowId < minRowId || !filter.test(rowId));
+                entries.clear();
+                try (SequentialReader reader = new SequentialReader(run.getPayload(nextPartitionIndex))) {
+                    run.getPartitions()[nextPartitionIndex++].decodeEntries(reader, entries);
+                }
+                nextEntryIndex = 0;
+            }
+            code = entries.getKey(nextEntryIndex);
+            rowId = entries.getValue(nextEntryIndex++);
             return true;
         }
     }

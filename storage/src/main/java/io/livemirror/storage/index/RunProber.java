@@ -121,7 +121,8 @@ public final class RunProber {
     }
 
     private PagedRange getPayload(IndexRun[] runs, int candidateIndex) {
-        return runs[(int) (partitionIds[candidateIndex] >>> Integer.SIZE)].getPayload();
+        long partitionId = partitionIds[candidateIndex];
+        return runs[(int) (partitionId >>> Integer.SIZE)].getPayload((int) partitionId);
     }
 
     /** Reads the value at each candidate's offset. */

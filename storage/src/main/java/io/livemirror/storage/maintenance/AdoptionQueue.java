@@ -67,7 +67,7 @@ public final class AdoptionQueue {
 
     @Nullable
     Task pollRunAdoption() {
-        runs.removeIf(object -> !needsRun(table.getVersion(), object));
+        runs.removeIf(object -> !needsRun(table.getVersion(), object) || table.getIncompleteRuns().containsObject(object));
         for (RangeObject object : runs) {
             if (isReadable(object)) {
                 runs.remove(object);
@@ -96,8 +96,7 @@ public final class AdoptionQueue {
 
     private static boolean needsRun(TableVersion version, RangeObject object) {
         for (IndexRun run : version.runs()) {
-            RangeObject held = run.getObject();
-            if (held != null && replaces(held, object)) {
+            if (!run.getObjects().isEmpty() && covers(run.getObjects().getLast(), object)) {
                 return false;
             }
         }
@@ -105,6 +104,10 @@ public final class AdoptionQueue {
     }
 
     private static boolean replaces(RangeObject object, RangeObject other) {
+        return object.segment() == null ? covers(object, other) : object.equals(other);
+    }
+
+    private static boolean covers(RangeObject object, RangeObject other) {
         return isAtLeastAsNew(object, other) && object.containsRange(other.firstRowId(), other.endRowId());
     }
 

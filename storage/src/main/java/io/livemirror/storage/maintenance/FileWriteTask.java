@@ -65,7 +65,7 @@ public final class FileWriteTask extends RowGroupReplacement {
 
     /** States, before {@link #prepare}, that the result of {@link #writeFile} has been uploaded in a pack. */
     public void setPack(ObjectName name, RangeObject.Slice slice) {
-        packedFile = new RangeObject(name, getFirstRowId(), getEndRowId(), timestamp, slice);
+        packedFile = new RangeObject(name, getFirstRowId(), getEndRowId(), timestamp, slice, null);
     }
 
     private long getFirstRowId() {

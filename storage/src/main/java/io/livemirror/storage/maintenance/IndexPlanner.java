@@ -41,17 +41,17 @@ public final class IndexPlanner {
         return rowCount >= minRowCount ? endRowId : NO_BUILD;
     }
 
-    /** Returns the runs to merge into one, or none. */
-    static List<IndexRun> planMerge(TableVersion table, long undeletedRowCount, int runRowCount, UploaderRole role) {
+    /** Returns the runs from {@code firstRowId} to merge into one, or none. */
+    static List<IndexRun> planMerge(TableVersion table, long firstRowId, long undeletedRowCount, int runRowCount, UploaderRole role) {
         List<IndexRun> runs = Arrays.stream(table.runs())
-                .filter(run -> run.getEndRowId() <= table.coveredEndRowId())
+                .filter(run -> run.getFirstRowId() >= firstRowId && run.getEndRowId() <= table.coveredEndRowId())
                 .toList();
         long newerEntryCount = 0;
         int start = runs.size();
         for (int index = runs.size() - 1; index >= 0; index--) {
             IndexRun run = runs.get(index);
             boolean isOutgrown = index < runs.size() - 1 && MERGE_RATIO * run.getEntryCount() <= newerEntryCount;
-            if (isOutgrown || !role.isReferenceable(run.getObject())) {
+            if (isOutgrown || !role.isRunReferenceable(run)) {
                 start = index;
             }
             newerEntryCount += run.getEntryCount();

@@ -9,20 +9,19 @@ import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
-import io.livemirror.storage.rowgroup.Bitmaps;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.util.IdentityHashMap;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Adds one run to a table's primary index: built from key columns, merged from other runs, or adopted. */
+/** Adds one run, or one segment of it, to a table's primary index: built from key columns, merged from other runs, or adopted. */
 public final class IndexRunTask implements Task {
     private static final long HEAP_BYTES_PER_SORT = 32L << 20;
     /** A build sorts on the heap, and a bulk load makes every table start one at once. */
@@ -39,7 +38,8 @@ public final class IndexRunTask implements Task {
     }
 
     private interface EntryWriter {
-        void writeEntries(IndexRunWriter writer, long timestamp) throws IOException;
+        /** Returns the last code that the file covers. */
+        long writeEntries(IndexRunWriter writer, long timestamp) throws IOException;
     }
 
     /** Runs are uploaded in {@code term} and announced through {@code role}, or are local if those are null. */
@@ -61,7 +61,7 @@ public final class IndexRunTask implements Task {
         List<RowGroup> groups = table.getVersion().groups().findOverlapping(firstRowId, endRowId);
         KeyCoder coder = table.getVersion().keyCoder();
         int expectedCount = groups.stream().mapToInt(RowGroup::getLiveRowCount).sum();
-        return createWrite(context, table, firstRowId, endRowId, destination, (writer, timestamp) -> {
+        return createWrite(context, table, firstRowId, endRowId, null, destination, (writer, timestamp) -> {
             SORT_PERMITS.acquireUninterruptibly();
             try {
                 PairArray entries = new PairArray(expectedCount + expectedCount / 4);
@@ -71,6 +71,7 @@ public final class IndexRunTask implements Task {
                     }
                 }
                 writer.writeEntries(entries);
+                return Long.MAX_VALUE;
             } finally {
                 SORT_PERMITS.release();
             }
@@ -78,17 +79,27 @@ public final class IndexRunTask implements Task {
     }
 
     /** Merges {@code runs}, whose ranges leave no gap, without the entries of the rows that are deleted at the horizon. */
-    static IndexRunTask createMerge(
-            SourceContext context, TableStore table, List<IndexRun> runs, Destination destination) {
-        RowGroupList groups = table.getVersion().groups();
+    static IndexRunTask startMerge(SourceContext context, TableStore table, List<IndexRun> runs, Destination destination) {
         long endRowId = runs.stream().mapToLong(IndexRun::getEndRowId).max().orElseThrow();
-        return createWrite(
-                context,
-                table,
-                runs.getFirst().getFirstRowId(),
-                endRowId,
-                destination,
-                (writer, timestamp) -> writer.mergeRuns(runs, createUndeletedFilter(groups, timestamp)));
+        EntryWriter merger = createMerger(context, table, runs, Long.MIN_VALUE);
+        return createWrite(context, table, runs.getFirst().getFirstRowId(), endRowId, null, destination, merger);
+    }
+
+    /** Writes the segment that follows {@code previous}. */
+    static IndexRunTask continueMerge(SourceContext context, TableStore table, RangeObject previous, Destination destination) {
+        List<IndexRun> runs = Arrays.stream(table.getVersion().runs())
+                .filter(run -> run.getFirstRowId() < previous.endRowId() && run.getEndRowId() > previous.firstRowId())
+                .toList();
+        RangeObject.Segment segment = Objects.requireNonNull(previous.segment());
+        EntryWriter merger = createMerger(context, table, runs, segment.maxCode() + 1);
+        return createWrite(context, table, previous.firstRowId(), previous.endRowId(), segment, destination, merger);
+    }
+
+    private static EntryWriter createMerger(SourceContext context, TableStore table, List<IndexRun> runs, long minCode) {
+        RowGroupList groups = table.getVersion().groups();
+        int maxEntryCount = context.configuration().indexMergeEntryCount();
+        return (writer, timestamp) ->
+                writer.mergeRuns(runs, minCode, maxEntryCount, new UndeletedRowFilter(groups, timestamp));
     }
 
     static IndexRunTask createAdoption(SourceContext context, TableStore table, RangeObject object) {
@@ -99,42 +110,32 @@ public final class IndexRunTask implements Task {
             SourceContext context,
             TableStore table,
             long firstRowId,
-            long endRowId,
-            Destination destination,
-            EntryWriter entryWriter) {
+            long endRowId, RangeObject.@Nullable Segment previous, Destination destination, EntryWriter entryWriter) {
         long timestamp = context.snapshots().getHorizon();
         RunSupplier supplier = () -> {
             try (ObjectOutput output = context.objects().createOutput()) {
                 IndexRunWriter writer = new IndexRunWriter(output, firstRowId, endRowId);
-                entryWriter.writeEntries(writer, timestamp);
+                long maxCode = entryWriter.writeEntries(writer, timestamp);
                 writer.finishRun();
                 if (destination.term == null) {
                     return IndexRun.openLocally(
                             context.objects(), output, "local index run of sourceId=" + context.sourceId());
                 }
                 ObjectName name = context.objects().uploadObject(output, destination.term, ObjectName.Kind.INDEX);
-                return IndexRun.openObject(context.objects(), new RangeObject(name, firstRowId, endRowId, timestamp));
+                RangeObject.Segment segment = null;
+                if (previous != null) {
+                    segment = new RangeObject.Segment(previous.firstName(), previous.maxCode() + 1, maxCode);
+                } else if (maxCode != Long.MAX_VALUE) {
+                    segment = new RangeObject.Segment(name, Long.MIN_VALUE, maxCode);
+                }
+                return IndexRun.openObject(
+                        context.objects(), new RangeObject(name, firstRowId, endRowId, timestamp, null, segment));
             }
         };
         return new IndexRunTask(table, supplier, destination.role);
     }
 
-    private static LongPredicate createUndeletedFilter(RowGroupList groups, long timestamp) {
-        IdentityHashMap<RowGroup, long[]> bitmaps = new IdentityHashMap<>();
-        return rowId -> {
-            RowGroup group = groups.findGroup(rowId);
-            int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
-            if (group == null || rowIndex < 0) {
-                return false;
-            }
-            long[] words = bitmaps.get(group);
-            if (words == null) {
-                words = group.copyUndeletedBits(timestamp, group.getFirstRowId(), group.getEndRowId());
-                bitmaps.put(group, words);
-            }
-            return Bitmaps.isSet(words, rowIndex);
-        };
-    }
+    
 
     @Override
     public void prepare() throws IOException {

@@ -77,7 +77,7 @@ final class TableMaintenance {
 
     /** Returns whether a job waits for time to pass, for the horizon or for a permit. */
     boolean hasPostponedJobs() {
-        return hasWaitingBuffers || lacksRewritePermit || unplannedFileCount > 0 || hasAdoptions();
+        return hasWaitingBuffers || lacksRewritePermit || unplannedFileCount > 0 || hasAdoptions() || !table.getIncompleteRuns().isEmpty();
     }
 
     /**
@@ -93,6 +93,9 @@ final class TableMaintenance {
         Pressure pressure = source.budget().getPressure();
         UploadTerm term = context.role().findActiveTerm();
         lacksRewritePermit = false;
+        long floorRowId = table.getVersion().epochs().getFirst().floorRowId();
+        table.getIncompleteRuns()
+                .discardRuns(segment -> segment.endRowId() <= floorRowId || context.role().isAbandoned(segment));
         if (context.role().getTermNumber() != 0) {
             adoptions.clear();
         }
@@ -205,10 +208,19 @@ final class TableMaintenance {
             return;
         }
         long undeletedRowCount = table.getTracker().countUndeletedRows(source.snapshots().getHorizon());
+        // The short merges of newer runs go between the steps of a long one.
+        RangeObject lastSegment = table.getIncompleteRuns().findLastSegment();
         List<IndexRun> runs = IndexPlanner.planMerge(
-                table.getVersion(), undeletedRowCount, configuration.indexRunRowCount(), context.role());
-        if (!runs.isEmpty() && tryAcquireRewritePermit()) {
-            indexMergeSlot.submitRewrite(IndexRunTask.createMerge(source, table, runs, destination));
+                table.getVersion(),
+                lastSegment == null ? 0 : lastSegment.endRowId(),
+                undeletedRowCount,
+                configuration.indexRunRowCount(),
+                context.role());
+        if ((!runs.isEmpty() || lastSegment != null) && tryAcquireRewritePermit()) {
+            indexMergeSlot.submitRewrite(
+                    runs.isEmpty() && lastSegment != null
+                            ? IndexRunTask.continueMerge(source, table, lastSegment, destination)
+                            : IndexRunTask.startMerge(source, table, runs, destination));
         }
     }
 

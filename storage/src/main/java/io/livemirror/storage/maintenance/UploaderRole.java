@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
@@ -21,6 +22,7 @@ public final class UploaderRole {
     private final List<Announcement.Upload> unannouncedUploads = new ArrayList<>();
     private boolean isCheckpointRequested;
     private @Nullable UploadTerm term;
+    private @Nullable ObjectName firstRetainedName;
     private @Nullable Set<ObjectName> committedNames = Set.of();
 
     /** Changes whenever an object may have stopped being referenceable. */
@@ -64,6 +66,26 @@ public final class UploaderRole {
         return object != null
                 && (object.name().uploadTerm() == getTermNumber()
                         || (committedNames != null && committedNames.contains(object.name())));
+    }
+
+    public boolean isRunReferenceable(IndexRun run) {
+        return !run.getObjects().isEmpty() && run.getObjects().stream().allMatch(this::isReferenceable);
+    }
+
+    /** Sets the first name that the last committed checkpoint does not make garbage by omitting it. */
+    public void setFirstRetainedName(ObjectName name) {
+        firstRetainedName = name;
+    }
+
+    /** Returns whether the run of {@code segment} will not be completed. A merge ends with its uploader's term. */
+    boolean isAbandoned(RangeObject segment) {
+        if (term != null) {
+            return segment.name().uploadTerm() != term.getTerm();
+        }
+        return committedNames != null
+                && firstRetainedName != null
+                && segment.name().compareTo(firstRetainedName) < 0
+                && !committedNames.contains(segment.name());
     }
 
     /** Returns, in order, the row groups of {@code table} that the next checkpoint must upload. */

@@ -4,6 +4,7 @@ import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.history.InsertionTimeline;
+import io.livemirror.storage.index.IncompleteRuns;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RecentKeyTable;
@@ -34,6 +35,7 @@ public final class TableStore {
     private final RecentKeyTable recentKeys;
     private final TableCounters counters = new TableCounters();
     private final GroupTracker tracker = new GroupTracker();
+    private final IncompleteRuns incompleteRuns = new IncompleteRuns();
     private volatile TableSchema schema;
     private volatile TableVersion version;
     private boolean isClosed;
@@ -184,14 +186,26 @@ public final class TableStore {
         return byteCount;
     }
 
+    public IncompleteRuns getIncompleteRuns() {
+        return incompleteRuns;
+    }
+
+    /** Adds a run of one file, or a segment, which takes effect with the last one of its run. */
+    public void addRun(IndexRun file) {
+        IndexRun complete = incompleteRuns.addFile(file);
+        if (complete != null) {
+            addCompleteRun(complete);
+        }
+    }
+
     /**
      * Adds {@code added} and removes every run whose range the others cover. Consecutive runs below the covered end
      * therefore leave no gap, which merging them relies on.
      */
-    public void addRun(IndexRun added) {
+    private void addCompleteRun(IndexRun added) {
         // Local runs are removed first, so that the uploaded ones remain for the next checkpoint.
         List<IndexRun> candidates = new ArrayList<>(Arrays.asList(version.runs()));
-        candidates.sort(Comparator.comparing(run -> run.getObject() != null));
+        candidates.sort(Comparator.comparing(run -> !run.getObjects().isEmpty()));
         candidates.add(added);
         List<IndexRun> runs = new ArrayList<>(candidates);
         runs.sort(Comparator.comparingLong(IndexRun::getFirstRowId));
@@ -321,6 +335,7 @@ public final class TableStore {
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
         isClosed = true;
+        incompleteRuns.discardRuns(_ -> true);
         context.snapshots().getCorruptions().remove(id);
         List<RowGroup> groups = version.groups().listGroups();
         sourceFileBytes.addAndGet(-sumFileBytes(groups));

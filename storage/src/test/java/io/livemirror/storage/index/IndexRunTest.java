@@ -50,17 +50,26 @@ class IndexRunTest {
         int rowCount = RUN_ROW_COUNT * 3 / 2;
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
                 IndexRun older = writeRun(spills, codes, 0);
-                IndexRun newer = writeRun(spills, codes, RUN_ROW_COUNT / 2);
-                ObjectOutput output = spills.createOutput()) {
-            IndexRunWriter writer = new IndexRunWriter(output, FIRST_ROW_ID, FIRST_ROW_ID + rowCount);
-            writer.mergeRuns(List.of(older, newer), rowId -> (rowId - FIRST_ROW_ID) % 3 != 0);
-            writer.finishRun();
+                IndexRun newer = writeRun(spills, codes, RUN_ROW_COUNT / 2)) {
+            List<IndexRun> segments = new ArrayList<>();
+            long minCode = Long.MIN_VALUE;
+            do {
+                try (ObjectOutput output = spills.createOutput()) {
+                    IndexRunWriter writer = new IndexRunWriter(output, FIRST_ROW_ID, FIRST_ROW_ID + rowCount);
+                    // After the last segment, the sum wraps around.
+                    minCode = 1 + writer.mergeRuns(
+                            List.of(older, newer), minCode, RUN_ROW_COUNT * 3 / 4, rowId -> (rowId - FIRST_ROW_ID) % 3 != 0);
+                    writer.finishRun();
+                    segments.add(openRun(output));
+                }
+            } while (minCode != Long.MIN_VALUE);
+
             long[] probes = LongStream.range(0, rowCount + 1000)
                     .map(codes.function)
                     .distinct()
                     .toArray();
             PairArray matches = new PairArray(1);
-            try (IndexRun merged = openRun(output)) {
+            try (IndexRun merged = new IndexRun(segments)) {
                 new RunProber()
                         .findEntries(
                                 new IndexRun[] {merged},
