@@ -19,13 +19,19 @@ public record SourceHostOptions(
         Duration checkpointInterval,
         Duration horizonGrace,
         Duration minimumCycle) {
+    public static final int DEFAULT_CHECKPOINT_INTERVAL_SECONDS = 10;
+
     public static SourceHostOptions createDefault(Path logDirectory, long logBudgetBytes) {
         return new SourceHostOptions(
                 logDirectory,
                 LogOptions.createDefault().withBudgetBytes(logBudgetBytes),
                 Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 16),
-                Duration.ofSeconds(10),
+                Duration.ofSeconds(DEFAULT_CHECKPOINT_INTERVAL_SECONDS),
                 Duration.ofMillis(500),
                 Duration.ofNanos(500_000));
+    }
+
+    public SourceHostOptions withCheckpointInterval(Duration interval) {
+        return new SourceHostOptions(logDirectory, log, replayThreadCount, interval, horizonGrace, minimumCycle);
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.source.SourceHostOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.DiskSpace;
@@ -15,6 +16,7 @@ import java.net.URI;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +39,7 @@ public record NodeConfig(
         long memoryBytes,
         long logBudgetBytes,
         long spillLimitBytes,
+ Duration checkpointInterval,
         int queryThreadCount,
         @Nullable Path securityDirectory,
         Map<Integer, InetSocketAddress> peerAddresses) {
@@ -46,6 +49,7 @@ public record NodeConfig(
 
     private static final int MAX_NODE_ID = 30_000;
     private static final int MAX_THREAD_COUNT = 1024;
+    private static final int MAX_CHECKPOINT_INTERVAL_SECONDS = 600;
     private static final int MAX_PORT = 65_535;
 
     public static NodeConfig read(Path file) throws IOException {
@@ -76,6 +80,7 @@ public record NodeConfig(
                         NodeConfig::parseLogBudget,
                         Math.clamp(diskBytes / 10, LogOptions.MIN_BUDGET_BYTES, LogOptions.DEFAULT_BUDGET_BYTES)),
                 table.getValue("spill_limit", ByteSizes::parse, diskBytes / 5),
+                Duration.ofSeconds(table.getInteger("checkpoint_interval_seconds", 1, MAX_CHECKPOINT_INTERVAL_SECONDS, SourceHostOptions.DEFAULT_CHECKPOINT_INTERVAL_SECONDS)),
                 table.getInteger(
                         "query_threads",
                         1,
@@ -104,6 +109,7 @@ public record NodeConfig(
                 memory = "%dm"
                 log_budget = "%dm"
                 spill_limit = "%dm"
+                checkpoint_interval_seconds = %d
                 query_threads = %d
                 zone = "%s"
                 gateway_only = %b
@@ -120,7 +126,7 @@ public record NodeConfig(
                         s3 == null ? objectDirectory : s3,
                         memoryBytes >> 20,
                         logBudgetBytes >> 20,
-                        spillLimitBytes >> 20,
+                        spillLimitBytes >> 20, checkpointInterval.toSeconds(),
                         queryThreadCount,
                         node.zone(),
                         node.gatewayOnly(),

@@ -137,7 +137,7 @@ final class Node {
 
         StorageEngine storage = openStorage(directory, objectStore);
         SourceHost host = addService(SourceHost.start(
-                SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes()),
+                SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes()).withCheckpointInterval(config.checkpointInterval()),
                 transport,
                 catalogs,
                 storage,
