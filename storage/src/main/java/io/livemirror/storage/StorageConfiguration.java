@@ -21,7 +21,9 @@ public record StorageConfiguration(
         long memoryLimitBytes,
         int maxBufferRowCount,
         int maxFileRowCount,
-        int indexRunRowCount, int indexMergeEntryCount, Duration historyWindow,
+        int indexRunRowCount,
+        int indexMergeEntryCount,
+        Duration historyWindow,
         int keyHashBits) {
     public StorageConfiguration {
         if (Integer.bitCount(maxBufferRowCount) != 1) {
@@ -34,6 +36,13 @@ public record StorageConfiguration(
         // A hundred busy tables then keep their recent keys in under half of the budget.
         int indexRunRowCount = Math.clamp(memoryLimitBytes / 10_000, 1 << 14, 1 << 20);
         return new StorageConfiguration(
-                spillDirectory, memoryLimitBytes, 1 << 15, 1 << 19, indexRunRowCount, 1 << 22, Duration.ofMillis(2500), 48);
+                spillDirectory,
+                memoryLimitBytes,
+                1 << 15,
+                1 << 19,
+                indexRunRowCount,
+                1 << 22,
+                Duration.ofMillis(2500),
+                48);
     }
 }

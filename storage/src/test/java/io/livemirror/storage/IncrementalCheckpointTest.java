@@ -2,6 +2,8 @@ package io.livemirror.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
@@ -21,7 +23,8 @@ class IncrementalCheckpointTest extends ReplicaPairTest {
     private int nextKey;
 
     private void createTables() {
-        IntStream.rangeClosed(2, TABLE_COUNT).forEach(id -> source.defineTable(TestSchemas.createSchema(id, DataType.BIGINT)));
+        IntStream.rangeClosed(2, TABLE_COUNT)
+                .forEach(id -> source.defineTable(TestSchemas.createSchema(id, DataType.BIGINT)));
         pair.objectStore.setPutListener(uploadedKeys::add);
         changeTables(TABLE_COUNT);
     }
@@ -29,7 +32,8 @@ class IncrementalCheckpointTest extends ReplicaPairTest {
     /** Inserts 50 rows into each of the first {@code tableCount} tables, deletes an old one, and commits a checkpoint. */
     private void changeTables(int tableCount) {
         pair.commitChanges(() -> IntStream.rangeClosed(1, tableCount).forEach(id -> {
-            IntStream.range(nextKey, nextKey + 50).forEach(key -> source.insertRow(id, ReplicaPair.createRow(key, "new")));
+            IntStream.range(nextKey, nextKey + 50)
+                    .forEach(key -> source.insertRow(id, ReplicaPair.createRow(key, "new")));
             source.deleteRow(id, ReplicaPair.createKey(nextKey / 50));
         }));
         nextKey += 50;
@@ -49,7 +53,9 @@ class IncrementalCheckpointTest extends ReplicaPairTest {
     @Test
     void smallTablesShareOneObjectThatTheFollowerAdopts() {
         createTables();
-        assertThat(uploadedKeys).map(key -> key.substring(key.indexOf('.'))).containsExactly(".pack", ".listing", ".checkpoint");
+        assertThat(uploadedKeys)
+                .map(key -> key.substring(key.indexOf('.')))
+                .containsExactly(".pack", ".listing", ".checkpoint");
         assertThat(pair.follower.getStore().getTableStatistics()).allMatch(table -> table.fileCount() == 1);
         assertThat(pair.follower.engine.getMemoryUsage().writeBufferBytes()).isZero();
         assertRestoredTables();
@@ -75,7 +81,9 @@ class IncrementalCheckpointTest extends ReplicaPairTest {
             assertThat(count).isLessThan(100);
             changeTables(12);
             for (String key : pair.objectStore.listKeys(".listing")) {
-                assertThat(key.equals(firstListing) || pair.objectStore.get(key).length < baseBytes / 4).as(key).isTrue();
+                assertThat(key.equals(firstListing) || pair.objectStore.get(key).length < baseBytes / 4)
+                        .as(key)
+                        .isTrue();
             }
             assertRestoredTables();
         }
@@ -88,8 +96,23 @@ class IncrementalCheckpointTest extends ReplicaPairTest {
         String key = uploadedKeys.getFirst();
         byte[] original = pair.objectStore.get(key);
         pair.objectStore.overwriteBytes(key, original.length - 12 - 32, 32);
-        assertThat(pair.follower.engine.getInventory(7).repairObject(ObjectName.parseKey(7, key))).isTrue();
+        assertThat(pair.follower.engine.getInventory(7).repairObject(ObjectName.parseKey(7, key)))
+                .isTrue();
         assertThat(pair.objectStore.get(key)).isEqualTo(original);
+    }
+
+    @Test
+    void intactFilesLeaveADamagedPack() throws IOException {
+        createTables();
+        String key = uploadedKeys.getFirst();
+        pair.objectStore.overwriteBytes(key, pair.objectStore.get(key).length - 12, 4);
+        pair.uploader.getStore().recordDamage(new UnreadableFileException(SqlState.DATA_CORRUPTED, key, "bad trailer"));
+        IntStream.range(0, TABLE_COUNT).forEach(_ -> pair.finishWork(Duration.ofSeconds(1)));
+        pair.commitCheckpoint();
+        pair.finishDelayedWork();
+        assertThat(pair.objectStore.listKeys(".pack")).doesNotContain(key);
+        assertThat(pair.uploader.getStore().findCorruption()).isNull();
+        assertRestoredTables();
     }
 
     @Test

@@ -85,7 +85,9 @@ class ModelBasedTest {
                 memoryLimitBytes,
                 32 << random.nextInt(3),
                 128 << random.nextInt(3),
-                24, 40 << random.nextInt(4), Duration.ofMillis(random.nextInt(2) * 10L),
+                24,
+                40 << random.nextInt(4),
+                Duration.ofMillis(random.nextInt(2) * 10L),
                 5);
     }
 

@@ -82,7 +82,11 @@ class RemoteStoreTest extends ReplicaPairTest {
         pair.objectStore.delete("holds/7/backup");
         advanceSeconds(1);
         // The newest checkpoint extends the first listing.
-        assertThat(pair.objectStore.listKeys("")).filteredOn(keys::contains).singleElement().asString().endsWith(".listing");
+        assertThat(pair.objectStore.listKeys(""))
+                .filteredOn(keys::contains)
+                .singleElement()
+                .asString()
+                .endsWith(".listing");
     }
 
     @Test

@@ -39,7 +39,7 @@ public record NodeConfig(
         long memoryBytes,
         long logBudgetBytes,
         long spillLimitBytes,
- Duration checkpointInterval,
+        Duration checkpointInterval,
         int queryThreadCount,
         @Nullable Path securityDirectory,
         Map<Integer, InetSocketAddress> peerAddresses) {
@@ -80,7 +80,11 @@ public record NodeConfig(
                         NodeConfig::parseLogBudget,
                         Math.clamp(diskBytes / 10, LogOptions.MIN_BUDGET_BYTES, LogOptions.DEFAULT_BUDGET_BYTES)),
                 table.getValue("spill_limit", ByteSizes::parse, diskBytes / 5),
-                Duration.ofSeconds(table.getInteger("checkpoint_interval_seconds", 1, MAX_CHECKPOINT_INTERVAL_SECONDS, SourceHostOptions.DEFAULT_CHECKPOINT_INTERVAL_SECONDS)),
+                Duration.ofSeconds(table.getInteger(
+                        "checkpoint_interval_seconds",
+                        1,
+                        MAX_CHECKPOINT_INTERVAL_SECONDS,
+                        SourceHostOptions.DEFAULT_CHECKPOINT_INTERVAL_SECONDS)),
                 table.getInteger(
                         "query_threads",
                         1,
@@ -126,7 +130,8 @@ public record NodeConfig(
                         s3 == null ? objectDirectory : s3,
                         memoryBytes >> 20,
                         logBudgetBytes >> 20,
-                        spillLimitBytes >> 20, checkpointInterval.toSeconds(),
+                        spillLimitBytes >> 20,
+                        checkpointInterval.toSeconds(),
                         queryThreadCount,
                         node.zone(),
                         node.gatewayOnly(),

@@ -137,7 +137,8 @@ final class Node {
 
         StorageEngine storage = openStorage(directory, objectStore);
         SourceHost host = addService(SourceHost.start(
-                SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes()).withCheckpointInterval(config.checkpointInterval()),
+                SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes())
+                        .withCheckpointInterval(config.checkpointInterval()),
                 transport,
                 catalogs,
                 storage,

@@ -74,7 +74,8 @@ final class CheckpointChain {
     }
 
     /** Uploads the objects of a cut whose flushes have been prepared. */
-    void appendCut(List<TableCut> cuts, long horizon, long newWatermark, long newLastChangeTimestamp) throws IOException {
+    void appendCut(List<TableCut> cuts, long horizon, long newWatermark, long newLastChangeTimestamp)
+            throws IOException {
         if (incompleteBase == null && needsNewBase(horizon)) {
             incompleteBase = new IncompleteBase(term.getNextNumber());
             incrementBytes = 0;
@@ -89,12 +90,15 @@ final class CheckpointChain {
                 ListedTable table = cut.describeTable();
                 tablesById.put(cut.schema().id(), table);
                 writer.writeIncrement(cut, table.files());
-                Listing.Entry entry = watermark.isEmpty() ? null : table.describeChanges(previousTables.get(cut.schema().id()));
+                Listing.Entry entry = watermark.isEmpty()
+                        ? null
+                        : table.describeChanges(previousTables.get(cut.schema().id()));
                 if (entry != null) {
                     entries.add(entry);
                 }
             }
-            long byteCount = output.getPosition() + entries.stream().mapToLong(Listing.Entry::estimateBytes).sum();
+            long byteCount = output.getPosition()
+                    + entries.stream().mapToLong(Listing.Entry::estimateBytes).sum();
             incrementBytes += byteCount;
             incrementCount++;
             if (incompleteBase != null) {
@@ -119,7 +123,8 @@ final class CheckpointChain {
                         && horizon >= lastChangeTimestamp);
     }
 
-    private void continueBase(IncompleteBase base, long partBytes, DeletionObjectWriter writer, List<Listing.Entry> entries)
+    private void continueBase(
+            IncompleteBase base, long partBytes, DeletionObjectWriter writer, List<Listing.Entry> entries)
             throws IOException {
         long startBytes = base.byteCount;
         for (ListedTable table : tablesById.tailMap(base.tableId).values()) {

@@ -81,7 +81,10 @@ public final class CheckpointCoordinator {
      * @param movedFilesByTableId the files that the next checkpoint takes out of their packs
      */
     private record Committed(
-            ObjectName name, long watermark, CheckpointState state, Map<Integer, List<RangeObject>> movedFilesByTableId) {
+            ObjectName name,
+            long watermark,
+            CheckpointState state,
+            Map<Integer, List<RangeObject>> movedFilesByTableId) {
         Committed(CheckpointState state) {
             this(
                     state.getName(),
@@ -278,7 +281,8 @@ public final class CheckpointCoordinator {
         if (role.getTermNumber() != 0 && isCommitted(damagedName)) {
             needsNewBase = true;
             role.requestCheckpoint();
-            if ((damagedName.equals(unreadName) || damagedName.equals(unreadableName)) && damagedName.uploadTerm() != role.getTermNumber()) {
+            if ((damagedName.equals(unreadName) || damagedName.equals(unreadableName))
+                    && damagedName.uploadTerm() != role.getTermNumber()) {
                 // Which objects the previous uploader keeps is unknown, so all rows are uploaded again.
                 role.setCommittedNames(Set.of());
             }
@@ -328,7 +332,7 @@ public final class CheckpointCoordinator {
                 unreadName = null;
                 unreadableName = null;
                 role.setCommittedNames(read.state.getReferencedNames());
- role.setFirstRetainedName(read.state.getFirstRetainedName());
+                role.setFirstRetainedName(read.state.getFirstRetainedName());
             }
         }
 

@@ -81,7 +81,8 @@ final class CheckpointRestorer {
         }
         List<RowGroup> groups = new ArrayList<>();
         try {
-            context.objects().openObjects(List.copyOf(stored.filesByFirstRowId.values()), this::openRowGroup, groups::add);
+            context.objects()
+                    .openObjects(List.copyOf(stored.filesByFirstRowId.values()), this::openRowGroup, groups::add);
         } finally {
             // After a failure, closing the store closes them.
             table.replaceGroups(List.of(), groups);
@@ -102,8 +103,7 @@ final class CheckpointRestorer {
     }
 
     private RowGroup openRowGroup(RangeObject object) throws IOException {
-        FileData file =
-                openRequired(object, _ -> FileData.openFile(context.objects(), object, Caching.BACKGROUND));
+        FileData file = openRequired(object, _ -> FileData.openFile(context.objects(), object, Caching.BACKGROUND));
         return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), manifest.horizon(), object);
     }
 

@@ -103,7 +103,14 @@ final class CheckpointState {
     private void applyEntry(Listing.Entry entry) {
         Table table = tablesById.computeIfAbsent(entry.id(), _ -> new Table(entry));
         table.entry = new Listing.Entry(
-                entry.id(), null, entry.nextRowId(), entry.epochs(), List.of(), List.of(), List.of(), entry.corruptObject());
+                entry.id(),
+                null,
+                entry.nextRowId(),
+                entry.epochs(),
+                List.of(),
+                List.of(),
+                List.of(),
+                entry.corruptObject());
         if (entry.schema() != null) {
             table.schema = SchemaInterner.internSchema(entry.schema());
         }

@@ -57,10 +57,14 @@ final class CheckpointTask implements Task {
         droppedTableIds =
                 source.snapshots().getDroppedTableIds().stream().sorted().toList();
         cuts = tables.getTables().stream()
-                .map(table -> TableCut.captureTable(source, table, context.role(), term, movedFilesByTableId.getOrDefault(table.getId(), List.of())))
+                .map(table -> TableCut.captureTable(
+                        source,
+                        table,
+                        context.role(),
+                        term,
+                        movedFilesByTableId.getOrDefault(table.getId(), List.of())))
                 .toList();
         flushes = cuts.stream().flatMap(cut -> cut.flushes().stream()).toList();
-        
     }
 
     ObjectName getName() {
@@ -83,7 +87,10 @@ final class CheckpointTask implements Task {
                 lastCommitTimestamp,
                 anomalyCount,
                 firstRetainedNumber,
-                chain.getDeletionNames(), chain.getListingNames(), droppedTableIds, List.of());
+                chain.getDeletionNames(),
+                chain.getListingNames(),
+                droppedTableIds,
+                List.of());
         name = objects.uploadJson(manifest, term, ObjectName.Kind.CHECKPOINT);
         // The first file has missed the deletions of all later uploads, which would make the install take milliseconds.
         flushes.forEach(FileWriteTask::copyNewDeletions);

@@ -53,7 +53,8 @@ final class DeletionObjectWriter {
         tableId = cut.schema().id();
         files = tableFiles;
         long start = previousWatermark.orElse(horizon);
-        List<long[]> trimmedRowIds = previousWatermark.isEmpty() ? List.of() : cut.deletions().trimmedRowIds();
+        List<long[]> trimmedRowIds =
+                previousWatermark.isEmpty() ? List.of() : cut.deletions().trimmedRowIds();
         if (trimmedRowIds == null) {
             for (RowGroup group : files.listGroups()) {
                 writeDeletedRows(tableId, group);
@@ -68,8 +69,11 @@ final class DeletionObjectWriter {
             HistorySnapshot entries = cut.deletions().entries();
             entries.forEachEntry(start, horizon, (_, rowId) -> addEntry(deletedRowIds, rowId, 0));
             long historyStart = Math.max(start, horizon);
-            entries.forEachEntry(historyStart, Long.MAX_VALUE, (timestamp, rowId) -> addEntry(deletions, timestamp, rowId));
-            cut.insertions().forEachEntry(historyStart, Long.MAX_VALUE, (timestamp, rowId) -> addEntry(insertions, timestamp, rowId));
+            entries.forEachEntry(
+                    historyStart, Long.MAX_VALUE, (timestamp, rowId) -> addEntry(deletions, timestamp, rowId));
+            cut.insertions()
+                    .forEachEntry(
+                            historyStart, Long.MAX_VALUE, (timestamp, rowId) -> addEntry(insertions, timestamp, rowId));
             writePendingEntries();
         } catch (UncheckedIOException e) {
             throw e.getCause();

@@ -42,10 +42,19 @@ record ListedTable(
     private Listing.Entry createEntry(
             boolean hasSchema, List<RowGroup> groups, List<RangeObject> addedRuns, List<RangeObject> removed) {
         return new Listing.Entry(
-                schema.id(), hasSchema ? schema : null, nextRowId, epochs, listObjects(groups), addedRuns, removed, corruptObject);
+                schema.id(),
+                hasSchema ? schema : null,
+                nextRowId,
+                epochs,
+                listObjects(groups),
+                addedRuns,
+                removed,
+                corruptObject);
     }
 
     private static List<RangeObject> listObjects(List<RowGroup> groups) {
-        return groups.stream().map(group -> Objects.requireNonNull(group.getObject())).toList();
+        return groups.stream()
+                .map(group -> Objects.requireNonNull(group.getObject()))
+                .toList();
     }
 }

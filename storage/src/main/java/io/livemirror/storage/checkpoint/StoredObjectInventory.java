@@ -74,7 +74,8 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
         try {
             Manifest manifest = Manifest.readManifest(objects, name);
             if (uncoveredTimestamps.stream().anyMatch(manifest::containsSnapshot)) {
-                retainedNames.addAll(CheckpointState.readCheckpoint(objects, name, null).getReferencedNames());
+                retainedNames.addAll(
+                        CheckpointState.readCheckpoint(objects, name, null).getReferencedNames());
                 retainedNames.add(name);
                 uncoveredTimestamps.removeIf(manifest::containsSnapshot);
             }
@@ -86,11 +87,9 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
     public CheckpointContents describeCheckpoint(String checkpointName) throws IOException {
         ObjectName name = CheckpointCoordinator.parseName(checkpointName);
         CheckpointState state = CheckpointState.readCheckpoint(objects, name, null);
-        return new CheckpointContents(state.getManifest().horizon(),
-                Stream.concat(
-                                state.getReferencedNames().stream()
-                                        .sorted(),
-                                Stream.of(name))
+        return new CheckpointContents(
+                state.getManifest().horizon(),
+                Stream.concat(state.getReferencedNames().stream().sorted(), Stream.of(name))
                         .map(objects::formatKey)
                         .toList());
     }

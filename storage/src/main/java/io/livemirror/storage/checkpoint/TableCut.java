@@ -41,7 +41,10 @@ record TableCut(
         List<RowGroup> pending = role.listUnreferenceableGroups(table);
         for (RangeObject file : movedFiles) {
             RowGroup group = version.groups().findGroup(file.firstRowId());
-            if (group != null && file.equals(group.getObject()) && role.isReferenceable(file) && !table.isDamaged(group)) {
+            if (group != null
+                    && file.equals(group.getObject())
+                    && role.isReferenceable(file)
+                    && !table.isDamaged(group)) {
                 pending.add(group);
             }
         }

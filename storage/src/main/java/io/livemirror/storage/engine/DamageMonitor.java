@@ -76,7 +76,8 @@ final class DamageMonitor {
     private Set<ObjectName> listTableObjects() {
         return tables.getTables().stream()
                 .flatMap(table -> Stream.concat(
-                        table.getVersion().groups().listGroups().stream().flatMap(group -> Stream.ofNullable(group.getObject())),
+                        table.getVersion().groups().listGroups().stream()
+                                .flatMap(group -> Stream.ofNullable(group.getObject())),
                         Arrays.stream(table.getVersion().runs()).flatMap(run -> run.getObjects().stream())))
                 .map(RangeObject::name)
                 .collect(Collectors.toSet());

@@ -21,7 +21,8 @@ public final class IncompleteRuns {
 
     /** Takes over the run of one file, and returns the run that this completes, if there is one. */
     public @Nullable IndexRun addFile(IndexRun file) {
-        RangeObject.Segment added = file.getObjects().isEmpty() ? null : getObject(file).segment();
+        RangeObject.Segment added =
+                file.getObjects().isEmpty() ? null : getObject(file).segment();
         if (added == null) {
             return file;
         }
@@ -51,18 +52,24 @@ public final class IncompleteRuns {
     public boolean containsObject(RangeObject object) {
         RangeObject.Segment segment = object.segment();
         return segment != null
-                && segmentsByRun.getOrDefault(segment.firstName(), Collections.emptyNavigableMap()).containsKey(segment.minCode());
+                && segmentsByRun
+                        .getOrDefault(segment.firstName(), Collections.emptyNavigableMap())
+                        .containsKey(segment.minCode());
     }
 
     public List<RangeObject> listObjects() {
         List<RangeObject> objects = new ArrayList<>();
-        segmentsByRun.values().forEach(segments -> segments.values().forEach(segment -> objects.add(getObject(segment))));
+        segmentsByRun
+                .values()
+                .forEach(segments -> segments.values().forEach(segment -> objects.add(getObject(segment))));
         return objects;
     }
 
     /** Returns the last segment of the run that was started last, or null. */
     public @Nullable RangeObject findLastSegment() {
-        return isEmpty() ? null : getObject(segmentsByRun.lastEntry().getValue().lastEntry().getValue());
+        return isEmpty()
+                ? null
+                : getObject(segmentsByRun.lastEntry().getValue().lastEntry().getValue());
     }
 
     /** Closes each run whose lowest segment {@code isAbandoned}. */

@@ -87,7 +87,10 @@ public final class IndexRun implements AutoCloseable {
         entryCount = segments.stream().mapToLong(IndexRun::getEntryCount).sum();
         minCode = segments.stream().mapToLong(segment -> segment.minCode).min().orElseThrow();
         maxCode = segments.stream().mapToLong(segment -> segment.maxCode).max().orElseThrow();
-        partitions = new RunPartition[segments.stream().mapToInt(segment -> segment.partitions.length).sum()];
+        partitions = new RunPartition
+                [segments.stream()
+                        .mapToInt(segment -> segment.partitions.length)
+                        .sum()];
         payloads = new PagedRange[partitions.length];
         summaries = new long[partitions.length * LONGS_PER_SUMMARY];
         int offset = 0;
@@ -195,7 +198,9 @@ public final class IndexRun implements AutoCloseable {
     }
 
     public long getByteSize() {
-        return files.stream().mapToLong(file -> file.content.file().getByteSize()).sum();
+        return files.stream()
+                .mapToLong(file -> file.content.file().getByteSize())
+                .sum();
     }
 
     /** Returns the number of the first source version that has this run. */
@@ -210,8 +215,8 @@ public final class IndexRun implements AutoCloseable {
     @Override
     public void close() {
         for (RunFile file : files) {
- file.payload.releasePages();
- file.content.close();
-}
+            file.payload.releasePages();
+            file.content.close();
+        }
     }
 }

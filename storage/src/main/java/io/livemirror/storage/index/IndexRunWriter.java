@@ -39,7 +39,8 @@ public final class IndexRunWriter {
      * @param filter selects the row ids to keep
      * @return the last code that the file covers, which is {@link Long#MAX_VALUE} if no entry remains
      */
-    public long mergeRuns(List<IndexRun> runs, long minCode, int maxEntryCount, LongPredicate filter) throws IOException {
+    public long mergeRuns(List<IndexRun> runs, long minCode, int maxEntryCount, LongPredicate filter)
+            throws IOException {
         RunCursor[] cursors = new RunCursor[runs.size()];
         int cursorCount = 0;
         long minRowId = firstRowId;

@@ -34,8 +34,7 @@ public final class AdoptionQueue {
         }
         boolean isRun = object.name().kind() == ObjectName.Kind.INDEX;
         List<RangeObject> queue = isRun ? runs : files;
-        if (isNeeded(table.getVersion(), object)
-                && queue.stream().noneMatch(queued -> replaces(queued, object))) {
+        if (isNeeded(table.getVersion(), object) && queue.stream().noneMatch(queued -> replaces(queued, object))) {
             queue.removeIf(queued -> replaces(object, queued));
             queue.add(object);
         }
@@ -67,7 +66,8 @@ public final class AdoptionQueue {
 
     @Nullable
     Task pollRunAdoption() {
-        runs.removeIf(object -> !needsRun(table.getVersion(), object) || table.getIncompleteRuns().containsObject(object));
+        runs.removeIf(object -> !needsRun(table.getVersion(), object)
+                || table.getIncompleteRuns().containsObject(object));
         for (RangeObject object : runs) {
             if (isReadable(object)) {
                 runs.remove(object);
@@ -91,7 +91,8 @@ public final class AdoptionQueue {
     }
 
     private static boolean needsFile(TableVersion version, RangeObject object) {
-        return version.groups().findOverlapping(object.firstRowId(), object.endRowId()).stream().anyMatch(group -> !isAtLeastAsNew(group.getObject(), object));
+        return version.groups().findOverlapping(object.firstRowId(), object.endRowId()).stream()
+                .anyMatch(group -> !isAtLeastAsNew(group.getObject(), object));
     }
 
     private static boolean needsRun(TableVersion version, RangeObject object) {

@@ -118,7 +118,8 @@ public final class FilePlanner {
 
     /** {@code deadRowCount} is the number of rows in the table's uploaded files that are deleted at the horizon. */
     RewriteSearch startRewriteSearch(long deadRowCount, Predicate<RowGroup> isCandidate) {
-        boolean hasTooManyDeadRows = deadRowCount > MAX_DEAD_FRACTION * table.getTracker().getTotals().uploadedRowCount();
+        boolean hasTooManyDeadRows = deadRowCount
+                > MAX_DEAD_FRACTION * table.getTracker().getTotals().uploadedRowCount();
         return new RewriteSearch(hasTooManyDeadRows ? MAX_DEAD_FRACTION / (1 - MAX_DEAD_FRACTION) : 1, isCandidate);
     }
 

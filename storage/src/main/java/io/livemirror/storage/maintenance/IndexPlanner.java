@@ -42,7 +42,8 @@ public final class IndexPlanner {
     }
 
     /** Returns the runs from {@code firstRowId} to merge into one, or none. */
-    static List<IndexRun> planMerge(TableVersion table, long firstRowId, long undeletedRowCount, int runRowCount, UploaderRole role) {
+    static List<IndexRun> planMerge(
+            TableVersion table, long firstRowId, long undeletedRowCount, int runRowCount, UploaderRole role) {
         List<IndexRun> runs = Arrays.stream(table.runs())
                 .filter(run -> run.getFirstRowId() >= firstRowId && run.getEndRowId() <= table.coveredEndRowId())
                 .toList();

@@ -79,14 +79,16 @@ public final class IndexRunTask implements Task {
     }
 
     /** Merges {@code runs}, whose ranges leave no gap, without the entries of the rows that are deleted at the horizon. */
-    static IndexRunTask startMerge(SourceContext context, TableStore table, List<IndexRun> runs, Destination destination) {
+    static IndexRunTask startMerge(
+            SourceContext context, TableStore table, List<IndexRun> runs, Destination destination) {
         long endRowId = runs.stream().mapToLong(IndexRun::getEndRowId).max().orElseThrow();
         EntryWriter merger = createMerger(context, table, runs, Long.MIN_VALUE);
         return createWrite(context, table, runs.getFirst().getFirstRowId(), endRowId, null, destination, merger);
     }
 
     /** Writes the segment that follows {@code previous}. */
-    static IndexRunTask continueMerge(SourceContext context, TableStore table, RangeObject previous, Destination destination) {
+    static IndexRunTask continueMerge(
+            SourceContext context, TableStore table, RangeObject previous, Destination destination) {
         List<IndexRun> runs = Arrays.stream(table.getVersion().runs())
                 .filter(run -> run.getFirstRowId() < previous.endRowId() && run.getEndRowId() > previous.firstRowId())
                 .toList();
@@ -95,7 +97,8 @@ public final class IndexRunTask implements Task {
         return createWrite(context, table, previous.firstRowId(), previous.endRowId(), segment, destination, merger);
     }
 
-    private static EntryWriter createMerger(SourceContext context, TableStore table, List<IndexRun> runs, long minCode) {
+    private static EntryWriter createMerger(
+            SourceContext context, TableStore table, List<IndexRun> runs, long minCode) {
         RowGroupList groups = table.getVersion().groups();
         int maxEntryCount = context.configuration().indexMergeEntryCount();
         return (writer, timestamp) ->
@@ -110,7 +113,10 @@ public final class IndexRunTask implements Task {
             SourceContext context,
             TableStore table,
             long firstRowId,
-            long endRowId, RangeObject.@Nullable Segment previous, Destination destination, EntryWriter entryWriter) {
+            long endRowId,
+            RangeObject.@Nullable Segment previous,
+            Destination destination,
+            EntryWriter entryWriter) {
         long timestamp = context.snapshots().getHorizon();
         RunSupplier supplier = () -> {
             try (ObjectOutput output = context.objects().createOutput()) {
@@ -135,8 +141,6 @@ public final class IndexRunTask implements Task {
         return new IndexRunTask(table, supplier, destination.role);
     }
 
-    
-
     @Override
     public void prepare() throws IOException {
         run = supplier.createRun();
@@ -147,7 +151,7 @@ public final class IndexRunTask implements Task {
         if (run != null && !table.isClosed()) {
             table.addRun(run);
             if (announcer != null) {
-                announcer.recordUpload(table.getId(), run.getObject());
+                announcer.recordUpload(table.getId(), run.getObjects().getFirst());
             }
             run = null;
         }

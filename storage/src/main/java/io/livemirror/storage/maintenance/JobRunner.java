@@ -196,7 +196,8 @@ public final class JobRunner {
     /** Discards the prepared jobs. Each running job discards itself when it ends. */
     public synchronized void close() {
         isClosed = true;
-        Stream.concat(Stream.ofNullable(openBatch), Stream.ofNullable(installingJob)).forEach(preparedJobs::add);
+        Stream.concat(Stream.ofNullable(openBatch), Stream.ofNullable(installingJob))
+                .forEach(preparedJobs::add);
         openBatch = null;
         installingJob = null;
         preparedJobs.forEach(JobRunner::releaseJob);

@@ -38,8 +38,6 @@ public final class MaintenanceScheduler {
     private static final int MIN_BUSY_HISTORY_BYTES = 1 << 13;
     private static final int MIN_BUSY_ROW_COUNT = 256;
 
-    
-
     /** Most pins end sooner than this, so their write buffers are not worth spilling while memory is plentiful. */
     private static final long PINNED_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(15);
     /** A source spills its history only if it has this fraction of the node's, so that idle ones write no tiny files. */
@@ -204,7 +202,8 @@ public final class MaintenanceScheduler {
             boolean isIdle = nowNanos - entry.lastActiveNanos >= IDLE_NANOS || entry.table.getNextRowId() == 0;
             if (entry.table.isClosed() || (isIdle && !entry.hasRemainingWork())) {
                 iterator.remove();
-            } else if ((!isIdle && entry.isBusy()) || nowNanos - entry.lastVisitNanos >= IDLE_ROUND_INTERVAL * ROUND_INTERVAL_NANOS) {
+            } else if ((!isIdle && entry.isBusy())
+                    || nowNanos - entry.lastVisitNanos >= IDLE_ROUND_INTERVAL * ROUND_INTERVAL_NANOS) {
                 dueEntries.add(entry);
             }
         }
@@ -216,15 +215,19 @@ public final class MaintenanceScheduler {
         }
         entry.lastVisitNanos = nowNanos;
         entry.visitedNextRowId = entry.table.getNextRowId();
-        HistoryCollector collector = new HistoryCollector(source, source.snapshots().capturePins());
+        HistoryCollector collector =
+                new HistoryCollector(source, source.snapshots().capturePins());
         boolean isContinuation = entry.dueGroupCount > 0;
         int dueGroupCount = isContinuation ? entry.dueGroupCount : HistoryCollector.countDueGroups(entry.table);
         entry.dueGroupCount = collector.collectTable(entry.table, dueGroupCount, checkpointTimestamp);
-        entry.historyBytes = entry.table.getTimeline().getHeapBytes() + entry.table.getTracker().getHistoryBytes();
+        entry.historyBytes = entry.table.getTimeline().getHeapBytes()
+                + entry.table.getTracker().getHistoryBytes();
         if (collector.hasRemovedFile()) {
             context.role().requestCheckpoint();
         }
-        if (entry.dueGroupCount > 0 || entry.maintenance.startJobs(nowNanos, isCheckpointWaiting) || collector.isExhausted()) {
+        if (entry.dueGroupCount > 0
+                || entry.maintenance.startJobs(nowNanos, isCheckpointWaiting)
+                || collector.isExhausted()) {
             dueEntries.add(entry);
         }
         if (entry.hasRemainingWork()) {

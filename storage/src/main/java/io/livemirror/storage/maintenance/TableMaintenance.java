@@ -9,7 +9,9 @@ import io.livemirror.storage.object.UploadTerm;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class TableMaintenance {
     private final JobSlot runAdoptionSlot;
     private final JobSlot localIndexSlot;
     private final JobSlot indexMergeSlot;
+    private final Set<RangeObject> salvagedFiles = new HashSet<>();
     private boolean hasWaitingBuffers;
     private boolean lacksRewritePermit;
     private long waitingSinceNanos;
@@ -77,7 +80,11 @@ final class TableMaintenance {
 
     /** Returns whether a job waits for time to pass, for the horizon or for a permit. */
     boolean hasPostponedJobs() {
-        return hasWaitingBuffers || lacksRewritePermit || unplannedFileCount > 0 || hasAdoptions() || !table.getIncompleteRuns().isEmpty();
+        return hasWaitingBuffers
+                || lacksRewritePermit
+                || unplannedFileCount > 0
+                || hasAdoptions()
+                || !table.getIncompleteRuns().isEmpty();
     }
 
     /**
@@ -95,7 +102,8 @@ final class TableMaintenance {
         lacksRewritePermit = false;
         long floorRowId = table.getVersion().epochs().getFirst().floorRowId();
         table.getIncompleteRuns()
-                .discardRuns(segment -> segment.endRowId() <= floorRowId || context.role().isAbandoned(segment));
+                .discardRuns(segment ->
+                        segment.endRowId() <= floorRowId || context.role().isAbandoned(segment));
         if (context.role().getTermNumber() != 0) {
             adoptions.clear();
         }
@@ -207,7 +215,8 @@ final class TableMaintenance {
         if (table.getVersion().runs().length == 0 || !indexMergeSlot.isReady(nowNanos)) {
             return;
         }
-        long undeletedRowCount = table.getTracker().countUndeletedRows(source.snapshots().getHorizon());
+        long undeletedRowCount =
+                table.getTracker().countUndeletedRows(source.snapshots().getHorizon());
         // The short merges of newer runs go between the steps of a long one.
         RangeObject lastSegment = table.getIncompleteRuns().findLastSegment();
         List<IndexRun> runs = IndexPlanner.planMerge(
@@ -230,18 +239,22 @@ final class TableMaintenance {
         }
         int groupCount = table.getVersion().groups().getSize();
         int newestStart = Math.max(0, groupCount - REWRITE_WINDOW_SIZE);
-        long deadRowCount = table.getTracker().countUploadedDeadRows(source.snapshots().getHorizon());
+        long deadRowCount =
+                table.getTracker().countUploadedDeadRows(source.snapshots().getHorizon());
         if (deadRowCount != plannedDeadRowCount) {
             plannedDeadRowCount = deadRowCount;
             unplannedFileCount = newestStart;
         }
         int start = rewriteCursor < newestStart ? rewriteCursor : 0;
         int end = Math.min(newestStart, start + REWRITE_WINDOW_SIZE);
-        FilePlanner.RewriteSearch search =
-                createPlanner().startRewriteSearch(deadRowCount, group -> context.role().isReferenceable(group.getObject()));
+        FilePlanner.RewriteSearch search = createPlanner()
+                .startRewriteSearch(deadRowCount, group -> context.role().isReferenceable(group.getObject()));
         search.examineRanges(start, end);
         search.examineRanges(newestStart, groupCount);
         List<RowGroup> files = search.listBestFiles();
+        if (files.isEmpty() && (startSalvage(start, end, term) || startSalvage(newestStart, groupCount, term))) {
+            return;
+        }
         if (files.isEmpty()) {
             nextRewritePlanningNanos = nowNanos + REWRITE_PLANNING_INTERVAL_NANOS;
         } else if (tryAcquireRewritePermit()) {
@@ -252,6 +265,30 @@ final class TableMaintenance {
             rewriteCursor = end;
             unplannedFileCount = Math.min(unplannedFileCount, newestStart) - (end - start);
         }
+    }
+
+    /**
+     * Tries once to copy each file of a damaged pack, so that the damage stays with the tables whose bytes it has hit.
+     * Returns whether it has started a copy of a row group from {@code fromIndex} to {@code toIndex}.
+     */
+    private boolean startSalvage(int fromIndex, int toIndex, UploadTerm term) {
+        if (source.objects().getDamageByName().isEmpty()) {
+            salvagedFiles.clear();
+            return false;
+        }
+        for (int index = fromIndex; index < toIndex; index++) {
+            RowGroup group = table.getVersion().groups().getGroup(index);
+            RangeObject file = group.getObject();
+            if (file != null
+                    && file.slice() != null
+                    && table.isDamaged(group)
+                    && !group.isReserved()
+                    && salvagedFiles.add(file)) {
+                rewriteSlot.submitTask(new FileWriteTask(source, table, List.of(group), context.role(), term));
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean tryAcquireRewritePermit() {

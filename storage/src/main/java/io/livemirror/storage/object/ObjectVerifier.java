@@ -22,7 +22,8 @@ public final class ObjectVerifier {
         }
         switch (name.kind()) {
             case FLUSH, REWRITE -> DataFile.open(new CheckedFile(content, key)).verifyChecksums();
-            case INDEX, DELETIONS, CHECKPOINT, POSITION, PACK, LISTING -> Envelope.verifyPayload(new CheckedFile(content, key));
+            case INDEX, DELETIONS, CHECKPOINT, POSITION, PACK, LISTING ->
+                Envelope.verifyPayload(new CheckedFile(content, key));
         }
     }
 }

@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param segment is null unless this is one of the objects of an index run, and holds only the rows with some keys
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record RangeObject(ObjectName name, long firstRowId, long endRowId, long timestamp, @Nullable Slice slice, @Nullable Segment segment) {
+public record RangeObject(
+        ObjectName name,
+        long firstRowId,
+        long endRowId,
+        long timestamp,
+        @Nullable Slice slice,
+        @Nullable Segment segment) {
     /** The position of a data file in a pack, whose files have {@code packByteCount} bytes together. */
     public record Slice(long offset, long byteCount, long packByteCount) {}
 

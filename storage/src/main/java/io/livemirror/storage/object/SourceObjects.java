@@ -175,7 +175,8 @@ public final class SourceObjects {
         }
     }
 
-    private static <O, T> Optional<T> tryOpen(O object, Opener<O, T> opener, AtomicReference<@Nullable Exception> failure) {
+    private static <O, T> Optional<T> tryOpen(
+            O object, Opener<O, T> opener, AtomicReference<@Nullable Exception> failure) {
         try {
             return failure.get() == null
                     ? Optional.of(IoClass.MAINTENANCE.callAction(() -> opener.openObject(object)))

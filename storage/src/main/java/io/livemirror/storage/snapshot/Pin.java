@@ -74,7 +74,9 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public List<RowGroupView> getRowGroups(int tableId) {
         TableVersion table = findTable(tableId);
-        return table == null ? List.of() : readFiles(() -> createViews(table, table.groups().listGroups()));
+        return table == null
+                ? List.of()
+                : readFiles(() -> createViews(table, table.groups().listGroups()));
     }
 
     /** The hash table belongs to the replay thread, so the row groups that runs do not cover are all returned. */
@@ -123,7 +125,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
             int rowCount = endRowId >= group.getEndRowId()
                     ? group.getEndRowIndex()
                     : group.getRowIds().countRowsBefore(endRowId);
-            if (rowCount > 0 ) {
+            if (rowCount > 0) {
                 views.add(new PinnedRowGroup(this, group, rowCount));
             }
         }

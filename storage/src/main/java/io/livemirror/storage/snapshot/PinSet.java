@@ -18,8 +18,6 @@ public final class PinSet {
         }
     }
 
-    
-
     /** Returns whether a pin has a version from {@code firstVersionNumber} to {@code endVersionNumber}, exclusive. */
     boolean hasPinInVersions(long firstVersionNumber, long endVersionNumber) {
         for (int index = 0; index < pins.getSize(); index++) {

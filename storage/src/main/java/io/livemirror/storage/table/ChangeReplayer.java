@@ -293,7 +293,8 @@ final class ChangeReplayer {
             if (group == null) {
                 return RecentKeyTable.NO_ROW;
             }
-            table.getTracker().deleteRow(group, locator.getRowIndex(probeIndex), locator.getRowId(probeIndex), timestamp);
+            table.getTracker()
+                    .deleteRow(group, locator.getRowIndex(probeIndex), locator.getRowId(probeIndex), timestamp);
             return locator.getRowId(probeIndex);
         }
 

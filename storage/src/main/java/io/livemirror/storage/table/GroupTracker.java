@@ -167,7 +167,8 @@ public final class GroupTracker {
         }
     }
 
-    List<RowGroup> listUnreferenceableGroups(RowGroupList groups, long generation, Predicate<RowGroup> isReferenceable) {
+    List<RowGroup> listUnreferenceableGroups(
+            RowGroupList groups, long generation, Predicate<RowGroup> isReferenceable) {
         if (generation != verifiedGeneration && unverifiedGroups.size() < groups.getSize()) {
             groups.listGroups().stream().filter(isReferenceable.negate()).forEach(unverifiedGroups::add);
         }

@@ -57,8 +57,12 @@ class IndexRunTest {
                 try (ObjectOutput output = spills.createOutput()) {
                     IndexRunWriter writer = new IndexRunWriter(output, FIRST_ROW_ID, FIRST_ROW_ID + rowCount);
                     // After the last segment, the sum wraps around.
-                    minCode = 1 + writer.mergeRuns(
-                            List.of(older, newer), minCode, RUN_ROW_COUNT * 3 / 4, rowId -> (rowId - FIRST_ROW_ID) % 3 != 0);
+                    minCode = 1
+                            + writer.mergeRuns(
+                                    List.of(older, newer),
+                                    minCode,
+                                    RUN_ROW_COUNT * 3 / 4,
+                                    rowId -> (rowId - FIRST_ROW_ID) % 3 != 0);
                     writer.finishRun();
                     segments.add(openRun(output));
                 }

@@ -226,7 +226,7 @@ final class FaultInjector {
 
     private void zeroObjectReads(SimulatedNode node) {
         String suffix = scheduler.drawElement(
-                List.of("", ".flush", ".flush", ".rewrite", ".index", ".checkpoint", ".deletions"));
+                List.of("", ".flush", ".pack", ".rewrite", ".index", ".checkpoint", ".deletions", ".listing"));
         node.objectStore.zeroedKeys = key -> key.endsWith(suffix);
         if (scheduler.drawChance(0.5)) {
             node.kill();

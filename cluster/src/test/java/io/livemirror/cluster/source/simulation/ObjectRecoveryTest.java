@@ -121,7 +121,7 @@ class ObjectRecoveryTest {
 
     @Test
     void replicaThatReadsZerosIsNotReadyAndDropsNothingAsTheOnlyLeader() throws IOException {
-        first.objectStore.zeroedKeys = key -> key.endsWith(".flush") || key.endsWith(".rewrite");
+        first.objectStore.zeroedKeys = key -> key.matches(".*[.](flush|rewrite|pack)");
         first.kill();
         first.start();
         scheduler.runFor(10 * Scheduler.SECOND);
@@ -243,7 +243,7 @@ class ObjectRecoveryTest {
         cluster.hasCorruptObject = true;
         Map<String, byte[]> originals = new HashMap<>();
         for (String key : cluster.objectStore.list("sources/")) {
-            if (key.endsWith(".flush") || key.endsWith(".rewrite")) {
+            if (key.matches(".*[.](flush|rewrite|pack)")) {
                 byte[] content = cluster.objectStore.get(key).clone();
                 originals.put(key, content.clone());
                 content[content.length - 1] ^= 1;
