@@ -1,7 +1,5 @@
 package io.livemirror.execution.exchange;
 
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +16,7 @@ public interface ExchangePeers {
     /** Sends {@code values} to the other nodes, and returns those of all nodes in no particular order. */
     default List<long[]> shareValues(long... values) {
         ExchangeStream stream = openStream();
-        stream.sendToAll(new Batch(new ColumnVector[] {new LongVector(values, null)}, values.length));
+        stream.sendValues(values);
         stream.finishSending();
         List<long[]> results = new ArrayList<>(List.of(values));
         while (stream.waitForBatches() > 0) {

@@ -1,6 +1,8 @@
 package io.livemirror.execution.exchange;
 
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -12,6 +14,10 @@ public interface ExchangeStream {
     void sendBatch(int nodeIndex, Batch batch);
 
     void sendToAll(Batch batch);
+
+    default void sendValues(long[] values) {
+        sendToAll(new Batch(new ColumnVector[] {new LongVector(values, null)}, values.length));
+    }
 
     /** Tells the other nodes that this one has sent its last batch. */
     void finishSending();

@@ -10,14 +10,16 @@ import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.join.KeySet;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,32 +30,35 @@ import org.jspecify.annotations.Nullable;
 public final class SharedKeys {
     static final int NO_OWNER = -1;
 
-    private static final int CHUNK_WORD_COUNT = 1 << 14;
-    /** A chunk starts with the index of its node and that of its first word. */
-    private static final int CHUNK_HEADER_COUNT = 2;
+    /** Higher than for a hash table's set, because far more rows are tested than it has keys. */
+    private static final int MAX_EXACT_BITS_PER_KEY = 1024;
 
-    /** Lower than for a local set, because every word is sent. */
-    private static final int MAX_EXACT_BITS_PER_KEY = 64;
+    /** A bitmap with this many is no larger than a Bloom filter. */
+    private static final int MIN_EXACT_BITS_PER_KEY = 16;
 
     private static final int RECENT_KEY_COUNT = 4096;
 
     private final ExchangePeers peers;
-    private final OperatorContext context;
-    private final KeySet[] nodeKeys;
-    private final KeySet allKeys;
-    private final KeySet repeatedKeys;
+    private final KeySet.Layout layout;
     private final boolean hasNulls;
+    private final KeySet localKeys;
+    private final KeySet allKeys;
+    private final List<Queue<WordChunk>> chunks;
     private volatile boolean hasRepeatedKeys;
+    private volatile @Nullable NodeSets nodeSets;
 
-    private SharedKeys(KeySet.Layout layout, boolean hasNulls, ExchangePeers peers, OperatorContext context) {
+    /** Each node's keys, and those of more than one. They are needed only if a row moves. */
+    private record NodeSets(List<KeySet> nodeKeys, KeySet repeatedKeys) {}
+
+    private SharedKeys(KeySet.Layout layout, boolean hasNulls, ExchangePeers peers) {
+        this.layout = layout;
         this.hasNulls = hasNulls;
         this.peers = peers;
-        this.context = context;
-        KeySet[] sets = new KeySet[peers.getNodeCount() + 2];
-        context.runInParallel(sets.length, index -> sets[index] = layout.createSet());
-        allKeys = sets[0];
-        repeatedKeys = sets[1];
-        nodeKeys = Arrays.copyOfRange(sets, 2, sets.length);
+        localKeys = layout.createSet();
+        allKeys = layout.createSet();
+        chunks = Stream.<Queue<WordChunk>>generate(ArrayDeque::new)
+                .limit(Math.ceilDiv(layout.wordCount(), WordChunk.WORD_COUNT))
+                .toList();
     }
 
     /**
@@ -75,31 +80,36 @@ public final class SharedKeys {
             hasNulls.compareAndSet(false, values[3] != 0);
             total.combine(new LongSummaryStatistics(values[0], values[1], values[2], 0));
         }
-        KeySet.Layout layout = total.getCount() == 0
-                ? KeySet.Layout.of(0, 0, 0, MAX_EXACT_BITS_PER_KEY)
-                : KeySet.Layout.of(total.getMin(), total.getMax(), total.getCount(), MAX_EXACT_BITS_PER_KEY);
         int nodeCount = peers.getNodeCount();
-        long setBytes = Long.BYTES * layout.wordCount();
-        if (setBytes * nodeCount > Math.max(maxBytes, maxBytesPerKey * total.getCount() / nodeCount)) {
+        long maxWordCount = Math.max(maxBytes, maxBytesPerKey * total.getCount() / nodeCount) / nodeCount / Long.BYTES;
+        if (total.getCount() == 0) {
+            total.accept(0);
+        }
+        KeySet.Layout layout = IntStream.of(MAX_EXACT_BITS_PER_KEY, MIN_EXACT_BITS_PER_KEY)
+                .mapToObj(bitCount -> KeySet.Layout.of(total.getMin(), total.getMax(), total.getCount(), bitCount))
+                .filter(candidate -> candidate.wordCount() <= maxWordCount)
+                .findFirst()
+                .orElse(null);
+        if (layout == null) {
             return null;
         }
 
         MemoryReservation reservation = context.createReservation();
-        if (!reservation.tryResize(setBytes * (nodeCount + 2))) {
+        if (!reservation.tryResize(Long.BYTES * layout.wordCount() * (2L * nodeCount + 3))) {
             peers.openStream().receiveRemainingBatches(context, () -> _ -> {});
             return null;
         }
-        SharedKeys shared = new SharedKeys(layout, hasNulls.get(), peers, context);
-        KeySet localKeys = shared.nodeKeys[peers.getLocalIndex()];
+        SharedKeys shared = new SharedKeys(layout, hasNulls.get(), peers);
+
         context.runPipeline(rows.getMorsels(), () -> batch -> {
             LongVector codes = computeCodes(keys, batch);
-            localKeys.addKeys(codes.values(), codes.nulls(), 0, batch.rowCount(), true);
+            shared.localKeys.addKeys(codes.values(), codes.nulls(), 0, batch.rowCount(), true);
         });
-        if (!shared.tryExchangeSets()) {
+        if (!shared.tryExchangeSets(context)) {
             reservation.close();
             return null;
         }
-        shared.forEachChunk(shared::mergeWords);
+
         return shared;
     }
 
@@ -123,22 +133,26 @@ public final class SharedKeys {
         LongVector codes = computeCodes(keys, batch);
         long[] values = codes.values();
         boolean[] nulls = codes.nulls();
-        boolean areAllLocal = nodeKeys[localIndex].selectMembers(values, rowCount, selection) == rowCount;
+        int localCount = localKeys.selectMembers(values, rowCount, selection);
+        boolean areAllLocal =
+                localCount == rowCount || localCount == allKeys.selectMembers(values, rowCount, selection);
         if (areAllLocal && !hasRepeatedKeys && nulls == null) {
             return false;
         }
 
+        NodeSets sets = getNodeSets();
+
         Arrays.fill(owners, 0, rowCount, localIndex);
         int movedCount = 0;
-        for (int node = 0; !areAllLocal && node < nodeKeys.length; node++) {
+        for (int node = 0; !areAllLocal && node < peers.getNodeCount(); node++) {
             if (node != localIndex) {
-                movedCount +=
-                        setOwners(owners, selection, nodeKeys[node].selectMembers(values, rowCount, selection), node);
+                movedCount += setOwners(
+                        owners, selection, sets.nodeKeys.get(node).selectMembers(values, rowCount, selection), node);
             }
         }
         if (hasRepeatedKeys) {
-            movedCount +=
-                    setOwners(owners, selection, repeatedKeys.selectMembers(values, rowCount, selection), NO_OWNER);
+            movedCount += setOwners(
+                    owners, selection, sets.repeatedKeys.selectMembers(values, rowCount, selection), NO_OWNER);
         }
         for (int row = 0; nulls != null && row < rowCount; row++) {
             if (nulls[row]) {
@@ -195,50 +209,54 @@ public final class SharedKeys {
     }
 
     /** Returns whether every other node sent its set. */
-    private boolean tryExchangeSets() {
+    private boolean tryExchangeSets(OperatorContext context) {
         ExchangeStream stream = peers.openStream();
-        AtomicLong receivedCount = new AtomicLong();
-        BatchSink receiver = batch -> {
-            long[] chunk = ((LongVector) batch.columns()[0]).values();
-            int count = batch.rowCount() - CHUNK_HEADER_COUNT;
-            System.arraycopy(chunk, CHUNK_HEADER_COUNT, nodeKeys[(int) chunk[0]].getWords(), (int) chunk[1], count);
-            receivedCount.addAndGet(count);
-        };
-        long[] localWords = nodeKeys[peers.getLocalIndex()].getWords();
-        forEachChunk((start, end) -> {
-            long[] chunk = new long[CHUNK_HEADER_COUNT + end - start];
-            chunk[0] = peers.getLocalIndex();
-            chunk[1] = start;
-            System.arraycopy(localWords, start, chunk, CHUNK_HEADER_COUNT, end - start);
-            stream.sendToAll(new Batch(new ColumnVector[] {new LongVector(chunk, null)}, chunk.length));
+        BatchSink receiver = batch -> addChunk(new WordChunk(((LongVector) batch.columns()[0]).values()));
+        context.runInParallel(chunks.size(), index -> {
+            WordChunk chunk = WordChunk.encodeWords(peers.getLocalIndex(), index, localKeys.getWords());
+            stream.sendValues(chunk.values());
+            addChunk(chunk);
             stream.receiveArrivedBatches(context, receiver);
         });
         stream.receiveRemainingBatches(context, () -> receiver);
-        return receivedCount.get() == (long) localWords.length * (nodeKeys.length - 1);
+        return chunks.getLast().size() == peers.getNodeCount();
     }
 
-    private void mergeWords(int start, int end) {
-        long[] all = allKeys.getWords();
-        long[] repeated = repeatedKeys.getWords();
-        long repeatedBits = 0;
-        for (KeySet set : nodeKeys) {
-            long[] words = set.getWords();
-            for (int index = start; index < end; index++) {
-                repeated[index] |= all[index] & words[index];
-                repeatedBits |= repeated[index];
-                all[index] |= words[index];
+    private void addChunk(WordChunk chunk) {
+        Queue<WordChunk> sameWords = chunks.get(chunk.getChunkIndex());
+        synchronized (sameWords) {
+            sameWords.add(chunk);
+            if (chunk.addBits(allKeys.getWords())) {
+                hasRepeatedKeys = true;
             }
         }
-        if (repeatedBits != 0) {
-            hasRepeatedKeys = true;
-        }
     }
 
-    private void forEachChunk(BiConsumer<Integer, Integer> action) {
-        int wordCount = allKeys.getWords().length;
-        context.runInParallel(Math.ceilDiv(wordCount, CHUNK_WORD_COUNT), index -> {
-            int start = index * CHUNK_WORD_COUNT;
-            action.accept(start, Math.min(wordCount, start + CHUNK_WORD_COUNT));
-        });
+    private NodeSets getNodeSets() {
+        NodeSets sets = nodeSets;
+        return sets == null ? buildNodeSets() : sets;
+    }
+
+    private synchronized NodeSets buildNodeSets() {
+        if (nodeSets != null) {
+            return nodeSets;
+        }
+        NodeSets sets = new NodeSets(
+                Stream.generate(layout::createSet).limit(peers.getNodeCount()).toList(), layout.createSet());
+        chunks.stream()
+                .flatMap(Queue::stream)
+                .forEach(chunk ->
+                        chunk.addBits(sets.nodeKeys.get(chunk.getNodeIndex()).getWords()));
+        long[][] nodeWords = sets.nodeKeys.stream().map(KeySet::getWords).toArray(long[][]::new);
+        long[] repeatedWords = sets.repeatedKeys.getWords();
+        for (int index = 0; index < repeatedWords.length; index++) {
+            long seenBits = 0;
+            for (long[] words : nodeWords) {
+                repeatedWords[index] |= seenBits & words[index];
+                seenBits |= words[index];
+            }
+        }
+        nodeSets = sets;
+        return sets;
     }
 }

@@ -51,8 +51,8 @@ public final class Distributor {
 
     public static final long DEFAULT_MIN_EXCHANGE_ROW_COUNT = 200_000;
 
-    /** The share of the minimum of an exchange that one node's groups must exceed. */
-    private static final int GATHERED_GROUP_DIVISOR = 4;
+    /** The gateway takes one node's groups, or a join's probe rows, up to this fraction of the minimum of an exchange. */
+    private static final int GATHERED_ROW_DIVISOR = 4;
 
     private final CardinalityEstimator estimator = new CardinalityEstimator();
     private final boolean hasSingleSource;
@@ -135,9 +135,13 @@ public final class Distributor {
                 || input.sourceKeys().stream().anyMatch(key -> key.isCoveredBy(groupKeys));
     }
 
-    /** A correlated subquery runs once per outer row, which the estimate does not describe. */
     private boolean isLarge(LogicalNode rows) {
-        return estimator.estimateRowCount(rows) >= (double) minExchangeRowCount
+        return hasRows(rows, minExchangeRowCount);
+    }
+
+    /** A correlated subquery runs once per outer row, which the estimate does not describe. */
+    private boolean hasRows(LogicalNode rows, long minRowCount) {
+        return estimator.estimateRowCount(rows) >= (double) minRowCount
                 && rows.getFreeColumns().isEmpty();
     }
 
@@ -172,7 +176,7 @@ public final class Distributor {
         }
 
         Aggregate twoPhase = new Aggregate(aggregate.keys(), aggregate.calls(), true);
-        long maxGroupCount = minExchangeRowCount / GATHERED_GROUP_DIVISOR;
+        long maxGroupCount = minExchangeRowCount / GATHERED_ROW_DIVISOR;
         if (keys.isEmpty() || !isLarge(rows) || estimator.findMaxGroupCount(keys) <= (double) maxGroupCount) {
             return RowDistribution.ofGateway(LogicalNode.of(twoPhase, gatherRows(input)));
         }
@@ -267,12 +271,11 @@ public final class Distributor {
                 && !readsCommonTable(rightInput)
                 && isBroadcastCheaper(leftInput, rightInput);
         JoinExchanges exchanges = new JoinExchanges(join, left, right);
+        boolean avoidsTransfer = !prefersBroadcast
+                || (exchanges.isOnShardKey() && estimator.estimateRowCount(rightInput) > MAX_SMALL_ROW_COUNT);
         if (exchanges.isPossible()
                 && (isLarge(rightInput)
-                        || (isLarge(leftInput)
-                                && (!prefersBroadcast
-                                        || (exchanges.isOnShardKey()
-                                                && estimator.estimateRowCount(rightInput) > MAX_SMALL_ROW_COUNT))))) {
+                        || (avoidsTransfer && hasRows(leftInput, minExchangeRowCount / GATHERED_ROW_DIVISOR)))) {
             return exchanges.placeJoin(
                     (long) (estimator.estimateRowCount(leftInput) / BROADCAST_COST_RATIO), prefersBroadcast);
         }
