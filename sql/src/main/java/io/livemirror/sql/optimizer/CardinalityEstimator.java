@@ -151,10 +151,14 @@ public final class CardinalityEstimator {
 
     private double estimateGroups(List<Assignment> keys, double inputRowCount) {
         double keyCount = keys.stream()
-                .mapToDouble(key -> getColumn(key.value()).getDistinctCount(DEFAULT_GROUP_COUNT)
-                        * getRemainingFraction(key.value()))
+                .mapToDouble(key -> estimateDistinctCount(key.value()))
                 .reduce(1, (left, right) -> left * right);
         return Math.min(inputRowCount, keyCount);
+    }
+
+    /** Assumes few values if there are no statistics. */
+    double estimateDistinctCount(Expression value) {
+        return getColumn(value).getDistinctCount(DEFAULT_GROUP_COUNT) * getRemainingFraction(value);
     }
 
     /** Returns the most groups that the statistics allow for {@code keys}, whose input this estimator has seen. */

@@ -27,6 +27,7 @@ import io.livemirror.sql.logical.OperatorRewriter;
 import io.livemirror.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -263,15 +264,15 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
             CardinalityEstimator estimator = new CardinalityEstimator();
             double outerCount = estimator.estimateRowCount(outer);
             double innerCount = estimator.estimateRowCount(inner.plan());
-            List<Expression> equalities = inner.predicates().stream()
-                    .filter(predicate -> JoinConditions.orientEquality(
-                                    predicate,
-                                    outer.getOutputColumns(),
-                                    inner.plan().getOutputColumns())
-                            != null)
-                    .toList();
-            return new Sizes(
-                    outerCount, innerCount, estimator.estimateJoin(JoinType.INNER, outerCount, innerCount, equalities));
+            double keyCount = inner.predicates().stream()
+                    .map(predicate -> JoinConditions.orientEquality(
+                            predicate, outer.getOutputColumns(), inner.plan().getOutputColumns()))
+                    .filter(Objects::nonNull)
+                    .flatMap(equality -> Stream.of(equality.left(), equality.right()))
+                    .mapToDouble(estimator::estimateDistinctCount)
+                    .max()
+                    .orElse(1);
+            return new Sizes(outerCount, innerCount, outerCount * innerCount / keyCount);
         }
     }
 }
