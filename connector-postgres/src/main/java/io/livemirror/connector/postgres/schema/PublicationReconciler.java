@@ -101,7 +101,7 @@ public final class PublicationReconciler {
                 .filter(this::isMirroredPartition)
                 .forEach(tables::add);
         tables.forEach(table -> claimTable(table, isRenamed(table) ? 0 : getPreviousTableId(table)));
-        tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByName);
+        claimByName(tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).toList());
         tables.forEach(table -> claimTable(table, getPreviousTableId(table)));
         tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByFormerName);
         // Renames come first, because they free names.
@@ -145,13 +145,19 @@ public final class PublicationReconciler {
         return base.bindings().findTableIds(table.formatName(), base.sources().keySet());
     }
 
-    private void claimByName(PublishedTable table) {
-        Collection<Integer> boundIds = findTableIds(table).values();
+    private void claimByName(List<PublishedTable> tables) {
+        for (PublishedTable table : tables) {
+            claimTable(table, findTableIds(table).containsValue(findNamesakeId(table)) || getPreviousTableId(table) == findNamesakeId(table) ? findNamesakeId(table) : 0);
+        }
+        for (PublishedTable table : tables) {
+            findTableIds(table).values().forEach(tableId -> claimTable(table, tableId));
+            claimTable(table, findNamesakeId(table));
+        }
+    }
+
+    private int findNamesakeId(PublishedTable table) {
         TableDefinition namesake = base.findTable(table.schemaName(), table.name());
-        int namesakeId = namesake == null ? 0 : namesake.schema().id();
-        claimTable(table, boundIds.contains(namesakeId) ? namesakeId : 0);
-        boundIds.forEach(tableId -> claimTable(table, tableId));
-        claimTable(table, namesakeId);
+        return namesake == null ? 0 : namesake.schema().id();
     }
 
     /** Handles a table that is new to this source, and that the other shards have already renamed. */
