@@ -227,7 +227,9 @@ public final class SourceStatements {
     public static TableDefinition createPublishedTable(CatalogEditor editor, TableSchema published, boolean isStaged) {
         if (CatalogObjects.hasRelation(editor.getCatalog(), published.schemaName(), published.name())) {
             throw new LivemirrorException(
-                    SqlState.DUPLICATE_TABLE, "its name " + published.formatName() + " is taken in the mirror; rename or drop that view or table");
+                    SqlState.DUPLICATE_TABLE,
+                    "its name " + published.formatName()
+                            + " is taken in the mirror; rename or drop that view or table");
         }
         CatalogObjects.requireUserSchemaName(published.schemaName());
         TableDefinition table = TableEditor.createTable(

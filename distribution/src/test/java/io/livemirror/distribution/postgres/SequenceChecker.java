@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,7 +97,8 @@ final class SequenceChecker {
                 return outcomes;
             } catch (AssertionError | SQLException failure) {
                 // The sources react to each other's changes, so the definitions can change during a check.
-                if (tables.equals(readTables(mirror)) && !String.valueOf(failure.getMessage()).contains("must not change result type")) {
+                if (tables.equals(readTables(mirror))
+                        && !String.valueOf(failure.getMessage()).contains("must not change result type")) {
                     throw failure;
                 }
             }
@@ -107,10 +109,11 @@ final class SequenceChecker {
     private void checkNames(Map<String, Map<String, String>> tables, Map<String, Outcome> outcomes) {
         for (Map<String, Map<String, String>> shard : shardTables) {
             shard.forEach((name, columns) -> {
-if (!unloggedNames.contains(name)) {                assertThat(listVersions(tables.keySet(), name.replace("copy", "table")))
-                        .as("mirrored versions of " + name)
-                        .isNotEmpty();
-}
+                if (!unloggedNames.contains(name)) {
+                    assertThat(listVersions(tables.keySet(), name.replace("copy", "table")))
+                            .as("mirrored versions of " + name)
+                            .isNotEmpty();
+                }
                 if (sequence.isMigrated()
                         && !columns.keySet()
                                 .equals(tables.getOrDefault(name, Map.of()).keySet())) {
@@ -184,7 +187,7 @@ if (!unloggedNames.contains(name)) {                assertThat(listVersions(tabl
                                 .toList());
             }
         }
-        if (looksNew(shardIndex, "", tables.keySet(), name)) {
+        if (unloggedNames.contains(name) || looksNew(shardIndex, "", tables.keySet(), name)) {
             candidates.add(List.of());
         }
         return candidates;
@@ -255,7 +258,9 @@ if (!unloggedNames.contains(name)) {                assertThat(listVersions(tabl
             String[] fields = row.split("\\|", 6);
             tables.computeIfAbsent(fields[0], _ -> new TreeMap<>()).put(fields[1], fields[2]);
             if (shards.contains(connection)) {
-if (fields[5].equals("u")) { unloggedNames.add(fields[0]); }
+                if (fields[5].equals("u")) {
+                    unloggedNames.add(fields[0]);
+                }
                 String tableId = shards.indexOf(connection) + "/" + fields[3];
                 sequence.observeName(tableId, fields[0]);
                 sequence.observeName(tableId + "/" + fields[4], removeVersion(fields[0]) + fields[1]);

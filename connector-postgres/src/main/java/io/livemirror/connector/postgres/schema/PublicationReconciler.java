@@ -11,7 +11,6 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.ddl.SourceStatements;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -101,7 +100,9 @@ public final class PublicationReconciler {
                 .filter(this::isMirroredPartition)
                 .forEach(tables::add);
         tables.forEach(table -> claimTable(table, isRenamed(table) ? 0 : getPreviousTableId(table)));
-        claimByName(tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).toList());
+        claimByName(tables.stream()
+                .filter(table -> !tableIdsByOid.containsKey(table.oid()))
+                .toList());
         tables.forEach(table -> claimTable(table, getPreviousTableId(table)));
         tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByFormerName);
         // Renames come first, because they free names.
@@ -147,7 +148,12 @@ public final class PublicationReconciler {
 
     private void claimByName(List<PublishedTable> tables) {
         for (PublishedTable table : tables) {
-            claimTable(table, findTableIds(table).containsValue(findNamesakeId(table)) || getPreviousTableId(table) == findNamesakeId(table) ? findNamesakeId(table) : 0);
+            claimTable(
+                    table,
+                    findTableIds(table).containsValue(findNamesakeId(table))
+                                    || getPreviousTableId(table) == findNamesakeId(table)
+                            ? findNamesakeId(table)
+                            : 0);
         }
         for (PublishedTable table : tables) {
             findTableIds(table).values().forEach(tableId -> claimTable(table, tableId));
@@ -254,7 +260,9 @@ public final class PublicationReconciler {
         // These sources keep the table's rows in another mirrored table until they run the same migration.
         origin.awaitedSourceIds.addAll(findTableIds(table).keySet());
         if (previous != null) {
-            origin.awaitedSourceIds.addAll(findTableIds(previous.source()).keySet());
+            origin.awaitedSourceIds.addAll(
+                    new TableOrigin.Builder(base.bindings().getOrigin(findCurrentTableId(previous)), base)
+                            .bindings.keySet());
             origin.excludedColumnNames.addAll(
                     base.bindings().getOrigin(findCurrentTableId(previous)).excludedColumnNames());
         }

@@ -153,6 +153,13 @@ final class TableReconciler {
             reloadCause = "a migration replaced the values of a column, and they could not be updated in place";
             isLoaded = false;
         }
+        if (isLoaded
+                && purges.stream()
+                        .anyMatch(purge -> purge.lsn() == input.sizes().lsn())) {
+            // Queries wait for the purge's second pass.
+            mirrored.origin.validFromMicros.merge(
+                    input.sourceId(), input.sizes().micros() + 1, Math::max);
+        }
         updateMasks(isLoaded ? ranges : List.of());
         storeTable(isUnseen
                 || !fills.isEmpty()
@@ -386,8 +393,9 @@ final class TableReconciler {
             TableReplacement.moveReferences(catalog, oldId, tableId);
         }
         if (isReplaced || outdatesRows) {
-            mirrored.origin.validFromMicros.put(
-                    input.sourceId(), input.nextMicros().getAsLong());
+            mirrored.origin.validFromMicros.remove(input.sourceId(), TableOrigin.UNSEEN);
+            mirrored.origin.validFromMicros.merge(
+                    input.sourceId(), input.nextMicros().getAsLong(), Math::max);
         }
         mirrored.origin.awaitedSourceIds.remove(input.sourceId());
         catalog.putTable(mirrored.editor.build());

@@ -57,6 +57,10 @@ final class ChangeRouter {
         relations.put(lastDescribed.oid, lastDescribed);
     }
 
+    void beginTransaction() {
+        lastDescribed = null;
+    }
+
     void recordHeartbeat() {
         hasHeartbeat = true;
         recentlyChangedOids.clear();
@@ -105,7 +109,7 @@ final class ChangeRouter {
                 .flatMap(oid -> tables.findTables(oid.intValue()).stream())
                 .distinct()
                 .toList()) {
-            table.changeLsn = tables.getStreamLsn();
+            tables.recordChange(table);
             Set<Long> streamedOids = table.mapping.source().getStreamedOids();
             if (table.load != null) {
                 // The load's lock keeps a TRUNCATE out while it copies, so this one is nearly always in its snapshot.
@@ -159,7 +163,7 @@ final class ChangeRouter {
         } else if (table.mapping.isLoaded() && decoder != null) {
             try {
                 if (prepareRemovedRanges(table, decoder, type, body)) {
-                    table.changeLsn = tables.getStreamLsn();
+                    tables.recordChange(table);
                     decoder.decodeChange(type, body, tables.log.getTransaction());
                 }
             } catch (LivemirrorException exception) {

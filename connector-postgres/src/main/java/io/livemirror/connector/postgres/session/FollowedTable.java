@@ -24,7 +24,7 @@ final class FollowedTable {
     @Nullable
     String columnProblem;
 
-    /** The stream's position at the last change of its rows. */
+    /** The stream's position just after the last change of its rows. */
     long changeLsn;
 
     private long retryDelayNanos;

@@ -38,8 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowedTables {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowedTables.class);
-    /** A stream that is further behind would hold the cluster's snapshot back for too long. */
-    private static final long MAX_WITHHELD_WAL_BYTES = 16 << 20;
 
     /** Work that needs the lock. */
     @FunctionalInterface
@@ -63,6 +61,7 @@ final class FollowedTables {
     private long heartbeatRevision;
     private volatile long heartbeatMicros;
     private long streamLsn;
+    private long heartbeatLsn = -1;
     private long transactionMicros;
     private long latestMicros;
     /** No lower than the timestamp of any committed transaction, or 0 until that is known. */
@@ -163,7 +162,9 @@ final class FollowedTables {
             committedMicros = micros - 1;
         }
         if (lsn >= nextPurgeLsn) {
-            tablesByName.values().forEach(this::exposeChanges);
+            tablesByName.values().stream()
+                    .filter(table -> !table.mapping.purges().isEmpty())
+                    .forEach(this::exposeChanges);
             tablesByName.values().forEach(table -> purger.completePurges(table, lsn));
             updateStatus();
         }
@@ -171,21 +172,25 @@ final class FollowedTables {
         latestMicros = Math.max(latestMicros, micros);
     }
 
-    /** Returns false if it withheld the heartbeat, because rows of a removed partition are about to be deleted. */
-    boolean sendHeartbeat(long sourceMicros) {
-        if (nextPurgeLsn - log.getPosition().offset() < MAX_WITHHELD_WAL_BYTES) {
-            return false;
-        }
+    void sendHeartbeat(long sourceMicros) {
         // A commit can overtake a heartbeat. The effects of DDL then have its timestamp, and must become visible too.
         advanceWatermark(revision == heartbeatRevision ? sourceMicros : Math.max(sourceMicros, getNextMicros()));
         heartbeatRevision = revision;
-        return true;
+        heartbeatLsn = streamLsn;
+    }
+
+    /** A change between two of the stream's transactions must count as later than the first. */
+    void recordChange(FollowedTable table) {
+        table.changeLsn = streamLsn + 1;
     }
 
     /** Lets queries see all changes to {@code table} so far, or returns false if that is not possible now. */
     boolean exposeChanges(FollowedTable table) {
+        if (table.changeLsn <= heartbeatLsn) {
+            return true;
+        }
         if (committedMicros == 0
-                || (log.isInTransaction() && (table.changeLsn == streamLsn || committedMicros >= transactionMicros))) {
+                || (log.isInTransaction() && (table.changeLsn > streamLsn || committedMicros >= transactionMicros))) {
             return false;
         }
         if (log.isInTransaction()) {
@@ -336,7 +341,7 @@ final class FollowedTables {
             }
             if (table.schema != null && !result.fills().isEmpty()) {
                 try {
-                    table.changeLsn = streamLsn;
+                    recordChange(table);
                     filler.applyFills(table.schema, result.fills());
                 } catch (LivemirrorException exception) {
                     failTable(table, exception.getMessage());

@@ -25,7 +25,7 @@ final class RowPurger {
 
     /** Deletes, in the open transaction, the rows that match {@code condition} as of the last heartbeat. */
     void deleteRows(FollowedTable table, String condition) {
-        table.changeLsn = tables.getStreamLsn();
+        tables.recordChange(table);
         TableSchema schema = Objects.requireNonNull(table.schema);
         readKeys(
                 table,

@@ -2,6 +2,7 @@ package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.schema.MemberSizes;
 import io.livemirror.connector.postgres.source.DdlDetector;
+import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
@@ -33,6 +34,7 @@ final class SchemaWatcher {
 
     private long readCount;
     private long appliedCatalogVersion;
+    private @Nullable Reading latest;
     private @Nullable Reading applied;
     private String detectorValue = "";
     private volatile String detectorExpression = "";
@@ -56,9 +58,9 @@ final class SchemaWatcher {
     /** Follows the DDL of transaction {@code xid} and all earlier ones. The caller holds the lock. */
     void includeTransaction(int xid) throws SQLException, InterruptedException {
         // A commit is in the WAL before other sessions see it, and for long under synchronous replication.
-        while (applied == null || !applied.publication.snapshot().includesTransaction(xid)) {
+        while (applied == null || !applied.publication.version().snapshot().includesTransaction(xid)) {
             Reading reading = readPublication();
-            if (reading.publication.snapshot().includesTransaction(xid)) {
+            if (reading.publication.version().snapshot().includesTransaction(xid)) {
                 applyReading(reading);
             } else {
                 awaitedXid = xid;
@@ -113,13 +115,19 @@ final class SchemaWatcher {
 
     long measureRetainedBytes() throws SQLException {
         synchronized (connection) {
-            return context.slot().measureRetainedBytes(connection);
+            long byteCount = context.slot().measureRetainedBytes(connection);
+            ReplicationSlot.shortenRestart(connection, byteCount);
+            return byteCount;
         }
     }
 
     private Reading readPublication() throws SQLException {
         synchronized (connection) {
-            return new Reading(++readCount, readLsn(), Publication.read(connection, context.publicationName()));
+            Publication confirmed = latest == null ? null : latest.publication.confirmUnchanged(connection);
+            latest = latest != null && confirmed != null
+                    ? new Reading(++readCount, latest.lsn, confirmed)
+                    : new Reading(++readCount, readLsn(), Publication.read(connection, context.publicationName()));
+            return latest;
         }
     }
 
@@ -158,6 +166,7 @@ final class SchemaWatcher {
         Set<Long> emptyOids = new HashSet<>();
         synchronized (connection) {
             long lsn = readLsn();
+            long micros = HeartbeatEmitter.readClockMicros(connection);
             connection.execute("BEGIN; SET LOCAL lock_timeout = '100ms'");
             try {
                 for (PublishedTable table : publication.tables()) {
@@ -177,7 +186,7 @@ final class SchemaWatcher {
                 }
             }
             connection.execute("ROLLBACK");
-            return new MemberSizes(emptyOids, lsn);
+            return new MemberSizes(emptyOids, lsn, micros);
         }
     }
 }

@@ -73,6 +73,7 @@ final class StreamApplier {
             case 'B' -> {
                 tables.advanceTo(message.getLong(), checkTimestamp(message.getLong() + POSTGRES_EPOCH_MICROS));
                 xid = message.getInt();
+                router.beginTransaction();
             }
             case 'C' -> {
                 message.get();
@@ -115,9 +116,8 @@ final class StreamApplier {
         if (pendingHeartbeatMicros == NO_HEARTBEAT) {
             return false;
         }
-        if (tables.sendHeartbeat(pendingHeartbeatMicros)) {
-            router.recordHeartbeat();
-        }
+        tables.sendHeartbeat(pendingHeartbeatMicros);
+        router.recordHeartbeat();
         pendingHeartbeatMicros = NO_HEARTBEAT;
         return true;
     }

@@ -63,13 +63,15 @@ final class StreamOpener {
             throw new CancellationException("this node has not yet loaded the catalog version that reloads the source");
         }
         if (state != null && state.identity().slotGeneration() == slot.generation() && saved.offset() != NO_LSN) {
-            verifyHistory(state.identity(), saved);
+            SourceConnection replication = connect(Purpose.REPLICATION);
+            ReplicationStream stream = resumeStream(replication, state.identity(), saved);
             if (!isSlotUndecodable && checkPublication()) {
                 return new Start(
-                        startStream(connect(Purpose.REPLICATION), saved.offset()),
+                        stream,
                         new SenderPosition(saved.offset(), context.store().upgradeState(state, saved.stateId())),
                         state);
             }
+            replication.close();
         }
         Map<String, TableMapping> mappings = new TreeMap<>();
         if (state != null) {
@@ -102,23 +104,22 @@ final class StreamOpener {
         }
     }
 
-    /**
-     * The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. That needs a
-     * connection of its own, because a connection receives each Relation message only once.
-     */
-    private void verifyHistory(ServerIdentity identity, SenderPosition saved) throws SQLException {
-        try (SourceConnection replication = connect(Purpose.REPLICATION)) {
-            identity.requirePosition(replication, saved.offset());
-            int fingerprint = MappingStore.getFingerprint(saved.stateId());
-            if (fingerprint == 0) {
-                identity.requireTimeline(replication, saved.offset());
-                slot.requireChangesAfter(control, saved.offset());
-            } else if (!startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1))
-                    .skipToBoundary(saved.offset(), fingerprint)) {
-                throw ServerIdentity.createDivergence("its WAL lacks the record that the mirror applied at "
-                        + ReplicationSlot.formatLsn(saved.offset()));
-            }
+    /** The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. */
+    private ReplicationStream resumeStream(SourceConnection replication, ServerIdentity identity, SenderPosition saved)
+            throws SQLException {
+        identity.requirePosition(replication, saved.offset());
+        int fingerprint = MappingStore.getFingerprint(saved.stateId());
+        if (fingerprint == 0) {
+            identity.requireTimeline(replication, saved.offset());
+            slot.requireChangesAfter(control, saved.offset());
+            return startStream(replication, saved.offset());
         }
+        ReplicationStream stream = startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1));
+        if (!stream.skipToBoundary(saved.offset(), fingerprint)) {
+            throw ServerIdentity.createDivergence(
+                    "its WAL lacks the record that the mirror applied at " + ReplicationSlot.formatLsn(saved.offset()));
+        }
+        return stream;
     }
 
     /**

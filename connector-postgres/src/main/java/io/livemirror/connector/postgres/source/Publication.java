@@ -13,12 +13,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables of a publication, read from the source's catalog. It includes all DDL that {@code snapshot} includes.
+ * The tables of a publication, read from the source's catalog. It includes all DDL that {@code version} includes.
  *
  * @param tables each with its partitions or inheritance children
  * @param partitions the partitions of those tables that the stream names
  */
-public record Publication(List<PublishedTable> tables, List<PublishedTable> partitions, XidSnapshot snapshot) {
+public record Publication(List<PublishedTable> tables, List<PublishedTable> partitions, CatalogVersion version) {
     /**
      * The view pg_publication_tables and pg_partition_tree lock each table, so they would wait for a long ALTER TABLE, and
      * could deadlock with a migration. These queries read only catalog rows, and take no lock on a user's table.
@@ -141,7 +141,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
     /** Reads the relations {@code oids} as if the publication had no others, or all if there are none. */
     private static Publication readInTransaction(SourceConnection connection, String name, long[] oids)
             throws SQLException {
-        XidSnapshot snapshot = XidSnapshot.read(connection);
+        CatalogVersion version = CatalogVersion.read(connection);
         requireAllOperations(connection, name);
         SourceTypes types = new SourceTypes(connection);
         Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();
@@ -185,7 +185,13 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                 oids,
                 name);
         HierarchyReader hierarchies = new HierarchyReader(connection, oids, name, relations);
-        return new Publication(roots.stream().map(hierarchies::addMembers).toList(), partitions, snapshot);
+        return new Publication(roots.stream().map(hierarchies::addMembers).toList(), partitions, version);
+    }
+
+    /** Returns these tables with a new snapshot, or null if the source's catalog has changed. */
+    public @Nullable Publication confirmUnchanged(SourceConnection connection) throws SQLException {
+        CatalogVersion current = CatalogVersion.read(connection);
+        return current.checksum().equals(version.checksum()) ? new Publication(tables, partitions, current) : null;
     }
 
     public static Publication read(SourceConnection connection, String name) throws SQLException {

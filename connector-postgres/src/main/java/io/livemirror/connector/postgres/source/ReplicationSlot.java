@@ -17,6 +17,7 @@ import org.postgresql.replication.LogSequenceNumber;
  * @param generation the number of times that the whole source has been reloaded
  */
 public record ReplicationSlot(String ownerId, int sourceId, int generation) {
+    private static final long MAX_RESTART_BYTES = 8 << 20;
     private static final int MAX_DROP_ATTEMPT_COUNT = 20;
     private static final int ACTIVITY_POLL_COUNT = 20;
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -73,6 +74,20 @@ public record ReplicationSlot(String ownerId, int sourceId, int generation) {
                 "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = ? AND active",
                 _ -> true,
                 name());
+    }
+
+    /**
+     * A new WAL sender reads all WAL since the last record of the running transactions, which the server writes only every
+     * 15 s. This writes one if that is much, and if the role may: from version 16 on, with EXECUTE on the function.
+     */
+    public static void shortenRestart(SourceConnection connection, long retainedBytes) throws SQLException {
+        if (retainedBytes > MAX_RESTART_BYTES
+                && connection
+                        .queryText(
+                                "SELECT has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE')::text")
+                        .equals("true")) {
+            connection.execute("SELECT pg_log_standby_snapshot()");
+        }
     }
 
     public long measureRetainedBytes(SourceConnection connection) throws SQLException {

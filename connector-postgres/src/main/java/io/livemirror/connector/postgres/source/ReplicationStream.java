@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Queue;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class ReplicationStream {
     private final CopyStream copy;
     private final ByteBuffer heartbeatPrefix;
     private final @Nullable MessageTranscoder transcoder;
+    private final Queue<ByteBuffer> skippedRelations = new ArrayDeque<>();
     private long decodedLsn;
     /** Those that have been read and not yet logged. */
     private final Deque<Boundary> boundaries = new ArrayDeque<>();
@@ -58,13 +60,20 @@ public final class ReplicationStream {
     /** Discards the messages up to {@code lsn}, and returns whether a boundary with {@code fingerprint} ends there. */
     public boolean skipToBoundary(long lsn, int fingerprint) throws SQLException {
         while (findBoundary(lsn) == null && decodedLsn < lsn) {
-            readFrame();
+            ByteBuffer message = readFrame();
+            // A connection receives each Relation message only once.
+            if (message != null && message.get(message.position()) == 'R') {
+                skippedRelations.add(message);
+            }
         }
         return new Boundary(lsn, fingerprint).equals(findBoundary(lsn));
     }
 
     /** Blocks for the next message. The buffer is positioned at its type, and belongs to the caller. */
     public ByteBuffer readMessage() throws SQLException {
+        if (!skippedRelations.isEmpty()) {
+            return skippedRelations.remove();
+        }
         while (true) {
             ByteBuffer message = readFrame();
             if (message != null) {
