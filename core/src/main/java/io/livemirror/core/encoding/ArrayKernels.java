@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -15,6 +16,7 @@ public final class ArrayKernels {
 
     private static final VectorSpecies<Integer> HALF_INTS =
             VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(Long.SIZE, LONGS.vectorBitSize() / 2)));
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     public static final int LONG_LANE_COUNT = LONGS.length();
     /** With two longs per vector, masks are emulated and slower than scalar code. */
     static final boolean HAS_WIDE_VECTORS = LONG_LANE_COUNT >= 4;
@@ -35,6 +37,31 @@ public final class ArrayKernels {
             missing = missing.or(translated);
         }
         return missing.reduceLanes(VectorOperators.OR);
+    }
+
+    /**
+     * Skips the indexes at which the first, middle or last byte of {@code pattern} differs in a bit outside {@code
+     * ignoredBits}. It may pass {@code limit}, and stops early near the end of the array.
+     */
+    static int skipMismatches(byte[] data, int start, int limit, byte[] pattern, byte ignoredBits) {
+        int lastOffset = pattern.length - 1;
+        int middleOffset = lastOffset >> 1;
+        int vectorLimit = Math.min(limit, data.length - lastOffset - BYTES.length() + 1);
+        int index = start;
+        while (index < vectorLimit) {
+            long candidates = ByteVector.fromArray(BYTES, data, index)
+                    .lanewise(VectorOperators.XOR, pattern[0])
+                    .or(ByteVector.fromArray(BYTES, data, index + middleOffset).lanewise(VectorOperators.XOR, pattern[middleOffset]))
+                    .or(ByteVector.fromArray(BYTES, data, index + lastOffset).lanewise(VectorOperators.XOR, pattern[lastOffset]))
+                    .and((byte) ~ignoredBits)
+                    .eq((byte) 0)
+                    .toLong();
+            if (candidates != 0) {
+                return index + Long.numberOfTrailingZeros(candidates);
+            }
+            index += BYTES.length();
+        }
+        return index;
     }
 
     /** Stores {@code 2 * value + 1} for each row that is not null, and 0 for the others. */

@@ -5,6 +5,12 @@ import java.lang.invoke.VarHandle;
 
 /** Little-endian access to byte arrays, and a hash of short byte strings. */
 public final class ByteArrays {
+    /** The bytes that {@link #copyPadded} may write, however short the value is. */
+    public static final int COPY_PADDING = 2 * Long.BYTES;
+
+public static final long LOW_BITS = 0x0101_0101_0101_0101L;
+public static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, Layouts.ORDER);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, Layouts.ORDER);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, Layouts.ORDER);
@@ -29,7 +35,7 @@ public final class ByteArrays {
     }
 
     /** Copies {@code length} bytes, and may overwrite 16 bytes from {@code targetStart} if there are fewer. */
-    static void copyPadded(byte[] source, int start, byte[] target, int targetStart, int length) {
+    public static void copyPadded(byte[] source, int start, byte[] target, int targetStart, int length) {
         if (length <= 2 * Long.BYTES && start + 2 * Long.BYTES <= source.length) {
             putLong(target, targetStart, getLong(source, start));
             putLong(target, targetStart + Long.BYTES, getLong(source, start + Long.BYTES));
@@ -42,13 +48,35 @@ public final class ByteArrays {
     public static long getPartialLong(byte[] data, int offset, int length) {
         if (offset + Long.BYTES <= data.length) {
             long word = getLong(data, offset);
-            return length >= Long.BYTES ? word : word & ((1L << (length * Byte.SIZE)) - 1);
+            // Two shifts, because one of 64 bits would shift by 0.
+int halfBitCount = Math.min(length, Long.BYTES) * (Byte.SIZE / 2);
+return word & ((1L << halfBitCount << halfBitCount) - 1);
         }
         long word = 0;
         for (int index = 0; index < length; index++) {
             word |= (data[offset + index] & 0xFFL) << (index * Byte.SIZE);
         }
         return word;
+    }
+
+    /** Returns the index of the first byte that equals {@code first} or {@code second}, or {@code end}. */
+    public static int findEitherByte(byte[] data, int start, int end, byte first, byte second) {
+        int index = start;
+        int wordLimit = Math.min(end, data.length - Long.BYTES + 1);
+        while (index < wordLimit) {
+            long word = getLong(data, index);
+            long firstDifference = word ^ ((first & 0xFFL) * LOW_BITS);
+            long secondDifference = word ^ ((second & 0xFFL) * LOW_BITS);
+            long matches = (((firstDifference - LOW_BITS) & ~firstDifference) | ((secondDifference - LOW_BITS) & ~secondDifference)) & HIGH_BITS;
+            if (matches != 0) {
+                return Math.min(end, index + (Long.numberOfTrailingZeros(matches) >> 3));
+            }
+            index += Long.BYTES;
+        }
+        while (index < end && data[index] != first && data[index] != second) {
+            index++;
+        }
+        return Math.min(index, end);
     }
 
     /** Returns a hash whose high and low bits all depend on every byte. */

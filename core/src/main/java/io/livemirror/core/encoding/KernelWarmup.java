@@ -98,6 +98,7 @@ public final class KernelWarmup {
                 packed.filterByTable(matches, 0, selection);
             }
         } else {
+            ArrayKernels.skipMismatches(matches, 0, matches.length, new byte[] {(byte) random.nextInt(2)}, (byte) 0);
             textBuffer.reset();
             block.decodeSelected(selection, textBuffer);
             interner.internRows(textBuffer.toVector(), textBuffer.getRowCount(), codes);

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Splits and joins the text of arrays. Elements are strings or null. */
-final class ArrayText {
+public final class ArrayText {
     static final int MAX_DIMENSION_COUNT = 6;
     private static final Pattern BOUNDS = Pattern.compile("(?:([-+]?\\d{1,10}):)?([-+]?\\d{1,10})]");
 
@@ -124,7 +124,7 @@ final class ArrayText {
     }
 
     /** Returns whether an array's byte form that starts with {@code firstByte} is its text. No element length starts so. */
-    static boolean isTextForm(byte firstByte) {
+    public static boolean isTextForm(byte firstByte) {
         return firstByte == '{' || firstByte == '[';
     }
 

@@ -1,5 +1,7 @@
 package io.livemirror.core.type;
 
+import io.livemirror.core.encoding.ByteArrays;
+import java.util.Arrays;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.ColumnVector;
@@ -32,6 +34,7 @@ public final class Numeric implements Comparable<Numeric> {
     public static final int MAX_RESULT_SCALE = 1000;
 
     static final int HEADER_LENGTH = 3;
+public static final int MAX_UNSCALED_LENGTH = HEADER_LENGTH + Long.BYTES;
     private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10)
             .limit(DataType.MAX_LONG_PRECISION + 1)
             .toArray();
@@ -103,11 +106,7 @@ public final class Numeric implements Comparable<Numeric> {
                     Category.FINITE,
                     new BigDecimal(new BigInteger(data, start + HEADER_LENGTH, length - HEADER_LENGTH), scale));
         }
-        long unscaled = data[start + HEADER_LENGTH];
-        for (int index = HEADER_LENGTH + 1; index < length; index++) {
-            unscaled = unscaled << 8 | (data[start + index] & 0xFF);
-        }
-        return new Numeric(Category.FINITE, BigDecimal.valueOf(unscaled, scale));
+return new Numeric(Category.FINITE, BigDecimal.valueOf(NumericVectors.readUnscaled(data, start, length), scale));
     }
 
     /** Returns 10 to the power of {@code exponent}, which is from 0 to 18. */
@@ -125,18 +124,26 @@ public final class Numeric implements Comparable<Numeric> {
 
     /** Returns the byte form of an element of a {@link LongVector}. */
     public static byte[] encodeUnscaled(long unscaled, int scale) {
+byte[] bytes = new byte[MAX_UNSCALED_LENGTH];
+        return Arrays.copyOf(bytes, writeUnscaled(unscaled, scale, bytes, 0));
+    }
+
+    /** Writes the result of {@link #encodeUnscaled} and returns its length. It may overwrite {@link #MAX_UNSCALED_LENGTH} bytes. */
+    public static int writeUnscaled(long unscaled, int scale, byte[] target, int start) {
         if (unscaled == LongVector.NUMERIC_NAN) {
-            return NAN.toBytes();
+            target[start] = (byte) Category.NAN.ordinal();
+            return 1;
         }
         int length = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1;
-        byte[] bytes = new byte[HEADER_LENGTH + length];
-        bytes[0] = (byte) Category.FINITE.ordinal();
-        bytes[1] = (byte) (scale >> Byte.SIZE);
-        bytes[2] = (byte) scale;
-        for (int index = 0; index < length; index++) {
-            bytes[bytes.length - 1 - index] = (byte) (unscaled >> (Byte.SIZE * index));
-        }
-        return bytes;
+        writeHeader(target, start, scale);
+        ByteArrays.putLong(target, start + HEADER_LENGTH, Long.reverseBytes(unscaled << (Long.SIZE - Byte.SIZE * length)));
+        return HEADER_LENGTH + length;
+    }
+
+    static void writeHeader(byte[] target, int start, int scale) {
+        target[start] = (byte) Category.FINITE.ordinal();
+        target[start + 1] = (byte) (scale >> Byte.SIZE);
+        target[start + 2] = (byte) scale;
     }
 
     public byte[] toBytes() {
@@ -220,8 +227,7 @@ public final class Numeric implements Comparable<Numeric> {
         if (!fitsLong() || isNaN()) {
             return value.abs().scaleByPowerOfTen(-4 * getWeight()).intValue();
         }
-        long magnitude = Math.abs(toUnscaled());
-        return (int) (shift >= 0 ? magnitude / getPowerOfTen(shift) : magnitude * getPowerOfTen(-shift));
+return (int) QuotientBuilder.getLeadingDigit(Math.abs(toUnscaled()), shift);
     }
 
     public Numeric negate() {

@@ -1,5 +1,8 @@
 package io.livemirror.core.type;
 
+import io.livemirror.core.encoding.ByteArrays;
+import static io.livemirror.core.encoding.ByteArrays.HIGH_BITS;
+import static io.livemirror.core.encoding.ByteArrays.LOW_BITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
@@ -11,15 +14,12 @@ import java.util.function.IntUnaryOperator;
 
 /** Checks and measures UTF-8 without decoding it. */
 public final class Utf8 {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
-    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
     private Utf8() {}
 
     public static String mapCodePoints(String text, IntUnaryOperator mapper) {
         StringBuilder result = new StringBuilder(text.length());
-        for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+        for (int index = 0; index < text.length(); index += Character.charCount(text.codePointAt(index))) {
             result.appendCodePoint(mapper.applyAsInt(text.codePointAt(index)));
         }
         return result.toString();
@@ -30,11 +30,34 @@ public final class Utf8 {
     }
 
     public static int countCodePoints(byte[] data, int start, int length) {
-        int count = 0;
-        for (int index = start; index < start + length; index++) {
-            count += isContinuation(data[index]) ? 0 : 1;
+int count = length;
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long word = ByteArrays.getPartialLong(data, start + offset, length - offset);
+            count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
         }
         return count;
+    }
+
+    /** Returns the character that starts at {@code start} of valid text. */
+    public static int readCodePoint(byte[] data, int start) {
+        if (data[start] >= 0) {
+            return data[start];
+        }
+        int length = Integer.numberOfLeadingZeros(~(data[start] << 24));
+        int codePoint = data[start] & (0x7F >> length);
+        for (int index = start + 1; index < start + length; index++) {
+            codePoint = codePoint << 6 | (data[index] & 0x3F);
+        }
+        return codePoint;
+    }
+
+    /** Returns the index {@code count} code points before {@code end}, at least {@code start}. */
+    public static int skipCodePointsBackward(byte[] data, int start, int end, long count) {
+        int index = end;
+        for (long remaining = count; remaining > 0 && index > start; ) {
+            remaining -= isContinuation(data[--index]) ? 0 : 1;
+        }
+        return index;
     }
 
     /** Returns the index {@code count} code points after {@code start}, at most {@code end}. */
@@ -53,7 +76,7 @@ public final class Utf8 {
         int end = start + length;
         int index = start;
         for (; index + Long.BYTES <= end; index += Long.BYTES) {
-            long word = (long) LONGS.get(data, index);
+            long word = ByteArrays.getLong(data, index);
             if (((word | (word - LOW_BITS)) & HIGH_BITS) != 0) {
                 break;
             }
@@ -74,13 +97,8 @@ public final class Utf8 {
         if (length < 2 || length > 4 || start + length > end) {
             return 0;
         }
-        int codePoint = data[start] & (0x7F >> length);
-        for (int index = start + 1; index < start + length; index++) {
-            if (!isContinuation(data[index])) {
-                return 0;
-            }
-            codePoint = codePoint << 6 | (data[index] & 0x3F);
-        }
+for (int index = start + 1; index < start + length; index++) { if (!isContinuation(data[index])) {return 0;} }
+int codePoint = readCodePoint(data, start);
         int minimum = length == 2 ? 0x80 : length == 3 ? 0x800 : 0x10000;
         boolean isSurrogate = codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
         return codePoint >= minimum && codePoint <= Character.MAX_CODE_POINT && !isSurrogate ? length : 0;

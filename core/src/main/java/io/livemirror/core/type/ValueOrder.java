@@ -1,5 +1,7 @@
 package io.livemirror.core.type;
 
+import io.livemirror.core.vector.KeyComparisons;
+import io.livemirror.core.encoding.ByteArrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.vector.BytesVector;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * strings; two keys are equal exactly if the values are. Keys of different types, or modifiers, are not comparable.
  */
 public final class ValueOrder {
+/** A rank, an exponent, 19 digits and a terminator. */
+private static final int MAX_SHORT_NUMERIC_KEY_LENGTH = 25;
+
     private ValueOrder() {}
 
     /** Returns whether each stored value of {@code type} is its own key. */
@@ -105,6 +110,9 @@ public final class ValueOrder {
                         || (vector instanceof LongVector longs && longs.scale() == type.scale()))) {
             return vector;
         }
+if (!isIdentity && vector instanceof LongVector numerics) {
+            return toNumericKeys(numerics, rowCount);
+        }
         @Nullable Object[] keys = new Object[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             Object value = Values.readNullable(type, vector, rowIndex);
@@ -113,6 +121,42 @@ public final class ValueOrder {
         return isIdentity
                 ? Values.createVector(type, keys, rowCount)
                 : Values.createBytesVector(keys, rowCount, vector.nulls());
+    }
+
+    /** Returns the result of {@link #encodeNumeric} for each row. */
+    private static BytesVector toNumericKeys(LongVector numerics, int rowCount) {
+        byte[] keys = new byte[rowCount * MAX_SHORT_NUMERIC_KEY_LENGTH];
+        int[] starts = new int[rowCount];
+        int[] lengths = new int[rowCount];
+        int start = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            starts[rowIndex] = start;
+            lengths[rowIndex] = numerics.isNull(rowIndex) ? 0 : writeNumericKey(numerics.values()[rowIndex], numerics.scale(), keys, start);
+            start += lengths[rowIndex];
+        }
+        return new BytesVector(keys, starts, lengths, numerics.nulls());
+    }
+
+    private static int writeNumericKey(long unscaled, int scale, byte[] keys, int start) {
+        long magnitude = Math.abs(unscaled);
+        if (magnitude <= 0 || unscaled == LongVector.NUMERIC_NAN) {
+            byte[] key = encodeNumeric(Numeric.ofUnscaled(unscaled, scale));
+            System.arraycopy(key, 0, keys, start, key.length);
+            return key.length;
+        }
+        int inversion = unscaled < 0 ? -1 : 0;
+        int digitCount = NumericVectors.countDigits(magnitude);
+        keys[start] = (byte) (2 + Long.signum(unscaled));
+        ByteArrays.putLong(keys, start + 1, Integer.reverseBytes((digitCount - scale) ^ Integer.MIN_VALUE ^ inversion));
+        for (; magnitude % 10 == 0; magnitude /= 10) {
+            digitCount--;
+        }
+        int terminatorIndex = start + 1 + Integer.BYTES + digitCount;
+        keys[terminatorIndex] = (byte) inversion;
+        for (int index = terminatorIndex - 1; magnitude > 0; index--, magnitude /= 10) {
+            keys[index] = (byte) (('0' + magnitude % 10) ^ inversion);
+        }
+        return terminatorIndex + 1 - start;
     }
 
     private static BytesVector toIntervalKeys(BytesVector intervals, int rowCount) {
@@ -135,22 +179,11 @@ public final class ValueOrder {
                     toKeyLong(type, leftLongs.values()[leftIndex]),
                     toKeyLong(type, rightLongs.values()[rightIndex]));
         }
-        if (type.kind() == TypeKind.NUMERIC || !isIdentity(type)) {
+if (type.kind() == TypeKind.NUMERIC) {return NumericVectors.compareRows(left, leftIndex, right, rightIndex);}
+if (!isIdentity(type)) {
             return compareObjects(type, Values.read(type, left, leftIndex), Values.read(type, right, rightIndex));
         }
-        return Values.readSlice(
-                left,
-                leftIndex,
-                (leftData, leftStart, leftLength) -> Values.readSlice(
-                        right,
-                        rightIndex,
-                        (rightData, rightStart, rightLength) -> Arrays.compareUnsigned(
-                                leftData,
-                                leftStart,
-                                leftStart + leftLength,
-                                rightData,
-                                rightStart,
-                                rightStart + rightLength)));
+return KeyComparisons.compareValues(left, leftIndex, right, rightIndex);
     }
 
     public static int compareObjects(DataType type, Object left, Object right) {

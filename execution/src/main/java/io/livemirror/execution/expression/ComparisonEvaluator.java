@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TypeKind;
@@ -76,7 +77,7 @@ final class ComparisonEvaluator implements Evaluator {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
                 results[rowIndex] =
-                        operator.acceptsOrder(Numeric.read(left, rowIndex).compareTo(Numeric.read(right, rowIndex)))
+                        operator.acceptsOrder(NumericVectors.compareRows(left, rowIndex, right, rowIndex))
                                 ? 1
                                 : 0;
             }

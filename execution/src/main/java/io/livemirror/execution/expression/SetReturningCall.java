@@ -1,5 +1,8 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
@@ -18,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled call of a function that returns rows, such as {@code generate_series} or {@code jsonb_each}. */
 public final class SetReturningCall {
+private static final long TARGET_ARGUMENT_BYTES = 256 << 10;
+
     private final List<Column> columns;
     private final FunctionDefinition.RowGenerator generator;
     private final List<Evaluator> argumentEvaluators;
     private final Arguments arguments;
+private final boolean unnestsStrings;
+private int preferredRowCount = 1;
 
     public record Column(String name, DataType type) {}
 
@@ -32,6 +39,7 @@ public final class SetReturningCall {
                 .map(argument -> ExpressionCompiler.compile(argument, context))
                 .toList();
         arguments = new Arguments(call, context);
+unnestsStrings = call.name().equals("unnest") && columns.getFirst().type().kind() == TypeKind.TEXT;
     }
 
     public static List<Column> getColumns(Call call) {
@@ -46,32 +54,47 @@ public final class SetReturningCall {
                 .toList();
     }
 
-    /** Returns the function's rows for one input row. They are computed as the iterator advances. */
-    public Iterator<Batch> evaluateRow(Batch batch, int rowIndex) {
-        Batch row = batch.select(new int[] {rowIndex}, 1);
-        ColumnVector[] vectors = argumentEvaluators.stream()
-                .map(evaluator -> evaluator.evaluate(row))
-                .toArray(ColumnVector[]::new);
-        Iterator<?> rows =
-                arguments.loadRow(vectors, 0) ? generator.generateRows(arguments) : Collections.emptyIterator();
-        return new Iterator<>() {
-            @Override
-            public boolean hasNext() {
-                return rows.hasNext();
-            }
-
-            @Override
-            public Batch next() {
-                return collectBatch(rows);
-            }
-        };
+    /** Receives result rows, each with the index of its input row and its 1-based position among that row's results. */
+    @FunctionalInterface
+    public interface ResultConsumer {
+        void acceptResults(Batch results, int[] inputRows, long[] ordinals);
     }
 
-    private Batch collectBatch(Iterator<?> rows) {
+/** Returns how many input rows to pass next, so that their arguments, which can be large arrays, take little memory. */
+public int getPreferredRowCount() {return preferredRowCount;}
+
+    /** Passes the function's rows for all of {@code input} to {@code consumer}, in order and as they are computed. */
+    public void evaluateRows(Batch input, ResultConsumer consumer) {
+        ColumnVector[] vectors = argumentEvaluators.stream()
+                .map(evaluator -> evaluator.evaluate(input))
+                .toArray(ColumnVector[]::new);
+long argumentBytes = 1 + new Batch(vectors, input.rowCount()).measureBytes();
+preferredRowCount = Math.clamp(TARGET_ARGUMENT_BYTES * input.rowCount() / argumentBytes, 1, Math.min(2 * preferredRowCount, Batch.TARGET_ROW_COUNT));
+        if (unnestsStrings && ArrayElements.tryUnnest(Vectors.toBytes(vectors[0], input.rowCount()), input.rowCount(), consumer)) {
+            return;
+        }
+        int[] inputRows = new int[Batch.TARGET_ROW_COUNT];
+        long[] ordinals = new long[Batch.TARGET_ROW_COUNT];
         List<@Nullable Object> collected = new ArrayList<>();
-        do {
-            collected.add(rows.next());
-        } while (collected.size() < Batch.TARGET_ROW_COUNT && rows.hasNext());
+        for (int rowIndex = 0; rowIndex < input.rowCount(); rowIndex++) {
+            ThreadBudget.checkCancellation();
+            Iterator<?> rows = arguments.loadRow(vectors, rowIndex) ? generator.generateRows(arguments) : Collections.emptyIterator();
+            for (long ordinal = 1; rows.hasNext(); ordinal++) {
+                inputRows[collected.size()] = rowIndex;
+                ordinals[collected.size()] = ordinal;
+                collected.add(rows.next());
+                if (collected.size() == Batch.TARGET_ROW_COUNT) {
+                    consumer.acceptResults(createBatch(collected), inputRows, ordinals);
+                    collected.clear();
+                }
+            }
+        }
+        if (!collected.isEmpty()) {
+            consumer.acceptResults(createBatch(collected), inputRows, ordinals);
+        }
+    }
+
+    private Batch createBatch(List<@Nullable Object> collected) {
         ColumnVector[] vectors = new ColumnVector[columns.size()];
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
             @Nullable Object[] values = new Object[collected.size()];

@@ -1,5 +1,9 @@
 package io.livemirror.execution.function;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.livemirror.execution.function.regex.CharacterRules;
+import io.livemirror.execution.function.regex.Regex;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Interval;
@@ -21,9 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The boxed arguments of one row, with the call that they belong to. */
 public final class Arguments {
+private static final int MAX_CACHED_PATTERN_COUNT = 64;
+private static final int MAX_CACHED_PATTERN_BYTES = 2 << 20;
+
     private final Call call;
     private final EvaluationContext context;
     private final @Nullable Object[] values;
+    private final Map<List<String>, Regex> patterns = new HashMap<>();
 
     public Arguments(Call call, EvaluationContext context) {
         this.call = call;
@@ -47,6 +55,21 @@ public final class Arguments {
             isComplete &= values[index] != null;
         }
         return isComplete;
+    }
+
+    /** Returns a regular expression with the collation of the first argument. Those of recent rows are reused. */
+    Regex compilePattern(String pattern, String flags) {
+        List<String> key = List.of(pattern, flags);
+        Regex regex = patterns.get(key);
+        if (regex == null) {
+            if (patterns.size() == MAX_CACHED_PATTERN_COUNT
+                    || patterns.values().stream().mapToLong(Regex::getRetainedBytes).sum() > MAX_CACHED_PATTERN_BYTES) {
+                patterns.clear();
+            }
+            regex = new Regex(pattern, flags, CharacterRules.fromType(getType(0)));
+            patterns.put(key, regex);
+        }
+        return regex;
     }
 
     int getCount() {

@@ -1,5 +1,8 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.type.QuotientBuilder;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
@@ -45,8 +48,7 @@ final class ArithmeticOperators {
         registerNumericOperator(registry, "+", Numeric::add);
         registerNumericOperator(registry, "-", Numeric::subtract);
         registerNumericOperator(registry, "*", Numeric::multiply);
-        registry.addFunction(
-                "/(numeric, numeric) numeric", row -> row.getNumeric(0).divide(row.getNumeric(1)));
+        registry.addKernel("/(numeric, numeric) numeric", (_, _) -> ArithmeticOperators::divideNumerics);
         for (String name : List.of("%", "mod")) {
             registry.addFunction(
                     name + "(numeric, numeric) numeric",
@@ -241,6 +243,22 @@ final class ArithmeticOperators {
                 return general.apply(arguments, rowCount);
             };
         });
+    }
+
+    private static ColumnVector divideNumerics(ColumnVector[] arguments, int rowCount) {
+        QuotientBuilder quotients = new QuotientBuilder(rowCount);
+        boolean[] nulls = RowKernels.mergeNulls(arguments[0], arguments[1], rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            if (nulls != null && nulls[row]) {
+                quotients.appendValue(null);
+            } else if (!(arguments[0] instanceof LongVector left
+                    && arguments[1] instanceof LongVector right
+                    && quotients.tryAppendQuotient(left.values()[row], left.scale(), right.values()[row], right.scale()))) {
+                ThreadBudget.checkCancellation();
+                quotients.appendValue(Numeric.read(arguments[0], row).divide(Numeric.read(arguments[1], row)));
+            }
+        }
+        return quotients.build();
     }
 
     /** Rejects NaN, and the values whose negation is NaN or overflows. */

@@ -1,5 +1,8 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.thread.ThreadBudget;
+import java.nio.charset.StandardCharsets;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.util.ULocale;
 import io.livemirror.core.type.Collation;
@@ -32,23 +35,30 @@ final class CaseFunctions {
             // In Turkish even ASCII letters have other mappings.
             return findIcuLocale(type) != null
                     ? general
-                    : (arguments, rowCount) -> {
-                        BytesVector copy = TextFunctions.concatenateVectors(arguments, rowCount);
-                        return changeAsciiCase(copy.data(), firstLetter) ? copy : general.apply(arguments, rowCount);
-                    };
+                    : SliceKernels.fromWriter((data, start, end, output) -> {
+                        if (!tryAppendAscii(data, start, end, firstLetter, output)) {
+                            ThreadBudget.reserveForVector(end - start, 4);
+                            output.appendBytes(mapping.apply(type, new String(data, start, end - start, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8));
+                        }
+                    });
         });
     }
 
-    /** Returns whether all of {@code data} is ASCII. */
-    private static boolean changeAsciiCase(byte[] data, char firstLetter) {
-        int union = 0;
-        for (int index = 0; index < data.length; index++) {
-            byte value = data[index];
-            union |= value;
-            // The bit that tells the cases apart is flipped if both differences are negative.
-            data[index] = (byte) (value ^ (((firstLetter - 1 - value) & (value - firstLetter - 26)) >> 8 & 0x20));
+/** Appends the text in the other case, eight bytes at a time, unless it has a character outside ASCII. */
+    private static boolean tryAppendAscii(byte[] data, int start, int end, char firstLetter, ResultBuffer output) {
+        byte[] target = output.reserveBytes(end - start);
+        int shift = output.getLength() - start;
+        long union = 0;
+        for (int index = start; index < end; index += Long.BYTES) {
+            long word = ByteArrays.getPartialLong(data, index, end - index);
+            union |= word;
+            // Each sum sets a byte's high bit from one letter on, so they differ for the 26 letters.
+            long letters = (word + (0x80 - firstLetter) * ByteArrays.LOW_BITS) ^ (word + (0x80 - firstLetter - 26) * ByteArrays.LOW_BITS);
+            ByteArrays.putLong(target, index + shift, word ^ ((letters & ByteArrays.HIGH_BITS) >>> 2));
         }
-        return union >= 0;
+        boolean isAscii = (union & ByteArrays.HIGH_BITS) == 0;
+        output.setLength((isAscii ? end : start) + shift);
+        return isAscii;
     }
 
     static @Nullable ULocale findIcuLocale(DataType type) {

@@ -93,6 +93,12 @@ public final class Casts {
         Kernel general = RowKernels.fromRowFunction(
                         row -> convertValue(source, target, row.getValue(0), explicit, context), true)
                 .createKernel(call, context);
+if (NumberTextKernels.readsText(source.kind())) {
+            return NumberTextKernels.createParser(target, general);
+        }
+        if (source.kind().isInteger() && target.kind() == TypeKind.TEXT) {
+            return NumberTextKernels::formatIntegers;
+        }
         if (source.kind() != TypeKind.NUMERIC && !source.kind().isInteger()) {
             return general;
         }
@@ -125,11 +131,11 @@ public final class Casts {
         if (target.equals(DataType.NUMERIC)) {
             return input;
         }
-        if (target.kind() != TypeKind.NUMERIC || target.getPhysicalType() != PhysicalType.LONG) {
+        if (target.kind() != TypeKind.NUMERIC || target.scale() < 0 || target.scale() > DataType.MAX_LONG_PRECISION) {
             return null;
         }
         LongVector rounded = roundToScale(input, rowCount, target.scale());
-        for (int rowIndex = 0; rounded != null && rowIndex < rowCount; rowIndex++) {
+        for (int rowIndex = 0; rounded != null && target.precision() <= DataType.MAX_LONG_PRECISION && rowIndex < rowCount; rowIndex++) {
             if (!rounded.isNull(rowIndex) && !ValueValidator.isValidLong(target, rounded.values()[rowIndex])) {
                 return null;
             }

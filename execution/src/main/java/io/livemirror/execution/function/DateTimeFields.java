@@ -214,6 +214,10 @@ final class DateTimeFields {
     }
 
     private static long extractFromDate(Field field, long days) {
+if (field == Field.DOW || field == Field.ISODOW) {
+// Day 0 is a Thursday.
+return field == Field.DOW ? Math.floorMod(days + 4, 7) : Math.floorMod(days + 3, 7) + 1;
+}
         LocalDate date = LocalDate.ofEpochDay(days);
         return switch (field) {
             case DAY -> date.getDayOfMonth();
@@ -225,8 +229,6 @@ final class DateTimeFields {
             case CENTURY -> skipZero(Math.ceilDiv(date.getYear(), 100));
             case MILLENNIUM -> skipZero(Math.ceilDiv(date.getYear(), 1000));
             case ISOYEAR -> skipZero(date.get(IsoFields.WEEK_BASED_YEAR));
-            case DOW -> date.getDayOfWeek().getValue() % 7;
-            case ISODOW -> date.getDayOfWeek().getValue();
             case DOY -> date.getDayOfYear();
             default -> days - DateTimes.MIN_DATE;
         };

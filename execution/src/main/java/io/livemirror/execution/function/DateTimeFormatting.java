@@ -31,6 +31,31 @@ final class DateTimeFormatting {
                         .createKernel(call, context);
             });
         }
+        for (String type : List.of("timestamp", "timestamptz")) {
+            registry.addSpecialization("to_char(" + type + ", text) text", DateTimeFormatting::createMemoizingKernel);
+        }
+    }
+
+    /** Timestamps within the smallest unit that the template prints have the same text. */
+    private static Kernel createMemoizingKernel(Arguments row, Kernel general) {
+        long unitMicros = DateTimeTemplate.parseTemplate(row.getString(1)).stream()
+                .mapToLong(DateTimeFormatting::getUnitMicros)
+                .min()
+                .orElse(1);
+        ZoneId zone = DateTimeFunctions.getZone(row.getType(0), row.getContext());
+        return unitMicros == 1
+                ? general
+                : new MemoizingKernel(general, value -> DateTimes.isInfinite(value) ? value : Math.floorDiv(TimeZones.toLocal(value, zone), unitMicros));
+    }
+
+    private static long getUnitMicros(Token token) {
+        return switch (token.keyword()) {
+            case "HH", "HH12", "HH24", "AM", "PM", "A.M.", "P.M." -> DateTimes.MICROS_PER_HOUR;
+            case "MI" -> DateTimes.MICROS_PER_MINUTE;
+            case "SS", "SSSS", "SSSSS" -> DateTimes.MICROS_PER_SECOND;
+            case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6", "TZ", "TZH", "TZM", "OF" -> 1;
+            default -> DateTimes.MICROS_PER_DAY;
+        };
     }
 
     private static @Nullable String formatValue(Arguments row, List<Token> tokens) {

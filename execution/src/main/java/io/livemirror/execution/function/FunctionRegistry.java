@@ -1,5 +1,8 @@
 package io.livemirror.execution.function;
 
+import java.util.function.BiFunction;
+import java.util.Objects;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.function.FunctionDefinition.RowGenerator;
 import io.livemirror.execution.function.FunctionDefinition.Volatility;
@@ -56,6 +59,8 @@ public final class FunctionRegistry {
         DateTimeFormatting.register(registry);
         DateTimeScanning.register(registry);
         NumberFormatting.register(registry);
+TextKernels.register(registry);
+JsonKernels.register(registry);
         ServiceLoader.load(FunctionProvider.class).forEach(provider -> provider.registerFunctions(registry));
         return registry;
     }
@@ -98,6 +103,26 @@ public final class FunctionRegistry {
     /** Adds a vectorized function that gives null for any null argument. */
     void addKernel(String signature, Kernel.Factory factory) {
         addDefinition(signature, Volatility.DETERMINISTIC, true, factory, null);
+    }
+
+    /**
+     * Gives an existing function a faster kernel for the calls whose arguments after the first are constants other than
+     * null. {@code specializer} receives those and the general kernel, which it may return.
+     */
+    void addSpecialization(String signatureText, BiFunction<Arguments, Kernel, Kernel> specializer) {
+        Signature signature = Signature.parse(signatureText);
+        FunctionDefinition definition = overloadsByName.getOrDefault(signature.name(), List.of()).stream()
+                .filter(overload -> overload.signature().parameters().equals(signature.parameters()))
+                .findFirst()
+                .orElseThrow();
+        Kernel.Factory generalFactory = Objects.requireNonNull(definition.kernelFactory());
+        Kernel.Factory factory = (call, context) -> {
+            Kernel general = generalFactory.createKernel(call, context);
+            return call.arguments().stream().skip(1).allMatch(argument -> argument instanceof Literal literal && !literal.isNull())
+                    ? specializer.apply(new Arguments(call, context), general)
+                    : general;
+        };
+        addDefinition(signatureText, definition.volatility(), definition.strict(), factory, null);
     }
 
     void addLongFunction(String signature, LongUnaryOperator function) {

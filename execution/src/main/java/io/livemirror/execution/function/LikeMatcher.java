@@ -1,5 +1,8 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.encoding.ByteArrays;
+import java.util.Arrays;
+import io.livemirror.core.encoding.SubstringSearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
@@ -19,18 +22,20 @@ import java.util.List;
 
 /** A compiled LIKE pattern that matches UTF-8 bytes, in time proportional to the text times the pattern at worst. */
 final class LikeMatcher {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     /** A search tries a segment at each index, so its time is the product of their lengths. */
     private static final int MIN_CHECKED_SEGMENT_LENGTH = 64;
 
-    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-    private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
     /** Stands for {@code _} in a segment. Text never contains it. */
     private static final byte ANY_CHARACTER = 0;
 
     /** The parts between percent signs. The first and last are anchored, and may be empty. */
     private final byte[][] segments;
 
+/** For each segment, the search for its bytes before the first {@link #ANY_CHARACTER}. */
+private final SubstringSearch[] searches;
+/** Whether a character outside ASCII can have a lower case that changes the result. */
+private final boolean dependsOnWideCase;
+private final boolean usesIcu;
     private final int lastSegmentCodePoints;
     private final boolean ignoresCase;
     private final DataType textType;
@@ -64,6 +69,10 @@ final class LikeMatcher {
         }
         parts.add(segment.toByteArray());
         segments = parts.toArray(byte[][]::new);
+searches = parts.stream().map(part -> new SubstringSearch(Arrays.copyOf(part, ByteArrays.findEitherByte(part, 0, part.length, ANY_CHARACTER, ANY_CHARACTER)), ignoresCase)).toArray(SubstringSearch[]::new);
+usesIcu = CharacterRules.fromType(textType) == CharacterRules.ICU;
+// Outside ASCII, only the dotted capital I and the Kelvin sign have an ASCII lower case.
+dependsOnWideCase = pattern.chars().anyMatch(character -> character > Byte.MAX_VALUE || "iIkK".indexOf(character) >= 0);
         lastSegmentCodePoints = Utf8.countCodePoints(parts.getLast(), 0, segment.size());
     }
 
@@ -130,7 +139,7 @@ final class LikeMatcher {
     }
 
     private boolean matchesText(byte[] data, int start, int end) {
-        if (ignoresCase && (!isAscii(data, start, end) || CharacterRules.fromType(textType) == CharacterRules.ICU)) {
+        if (ignoresCase && (usesIcu || (dependsOnWideCase && hasWideUpperCase(data, start, end)))) {
             byte[] lowered = CaseFunctions.toLowerCase(textType, new String(data, start, end - start, UTF_8))
                     .getBytes(UTF_8);
             return matchesBytes(lowered, 0, lowered.length);
@@ -138,12 +147,19 @@ final class LikeMatcher {
         return matchesBytes(data, start, end);
     }
 
-    private static boolean isAscii(byte[] data, int start, int end) {
-        int union = 0;
-        for (int index = start; index < end; index++) {
-            union |= data[index];
+private static boolean hasWideUpperCase(byte[] data, int start, int end) {
+        if (Utf8.countCodePoints(data, start, end - start) == end - start) {
+            return false;
         }
-        return union >= 0;
+        for (int index = start; index < end; index++) {
+            if (data[index] < 0 && !Utf8.isContinuation(data[index])) {
+                int character = Utf8.readCodePoint(data, index);
+                if (Character.toLowerCase(character) != character) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private boolean matchesBytes(byte[] data, int start, int end) {
@@ -152,7 +168,7 @@ final class LikeMatcher {
             return index == end;
         }
         for (int segmentIndex = 1; index >= 0 && segmentIndex < segments.length - 1; segmentIndex++) {
-            index = searchSegment(segments[segmentIndex], data, index, end);
+            index = searchSegment(segmentIndex, data, index, end);
         }
         if (index < 0) {
             return false;
@@ -161,10 +177,7 @@ final class LikeMatcher {
             throw new LivemirrorException(
                     SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
         }
-        int suffixStart = end;
-        for (int remaining = lastSegmentCodePoints; remaining > 0 && suffixStart > index; ) {
-            remaining -= Utf8.isContinuation(data[--suffixStart]) ? 0 : 1;
-        }
+int suffixStart = Utf8.skipCodePointsBackward(data, index, end, lastSegmentCodePoints);
         return matchSegment(segments[segments.length - 1], data, suffixStart, end) == end;
     }
 
@@ -184,27 +197,13 @@ final class LikeMatcher {
     }
 
     /** Returns the end of the segment's first match from {@code start}, or -1. */
-    private int searchSegment(byte[] segment, byte[] data, int start, int end) {
-        int index = start;
-        if (!ignoresCase && segment.length >= 2 && segment[0] != ANY_CHARACTER && segment[1] != ANY_CHARACTER) {
-            // Tests eight starting indexes at once for the segment's first two bytes.
-            long first = (segment[0] & 0xFFL) * LOW_BITS;
-            long second = (segment[1] & 0xFFL) * LOW_BITS;
-            for (; index + segment.length <= end && index + Long.BYTES < data.length; index += Long.BYTES) {
-                long difference =
-                        ((long) LONGS.get(data, index) ^ first) | ((long) LONGS.get(data, index + 1) ^ second);
-                for (long candidates = (difference - LOW_BITS) & ~difference & HIGH_BITS;
-                        candidates != 0;
-                        candidates &= candidates - 1) {
-                    int matchEnd = matchSegment(
-                            segment, data, index + Long.numberOfTrailingZeros(candidates) / Byte.SIZE, end);
-                    if (matchEnd >= 0) {
-                        return matchEnd;
-                    }
-                }
+private int searchSegment(int segmentIndex, byte[] data, int start, int end) {
+        byte[] segment = segments[segmentIndex];
+        SubstringSearch search = searches[segmentIndex];
+        for (int index = search.findFirst(data, start, end); index >= 0 && index + segment.length <= end; index = search.findFirst(data, index + 1, end)) {
+            if (search.getLength() == segment.length) {
+                return index + segment.length;
             }
-        }
-        for (; index + segment.length <= end; index++) {
             int matchEnd =
                     index < end && Utf8.isContinuation(data[index]) ? -1 : matchSegment(segment, data, index, end);
             if (matchEnd >= 0) {

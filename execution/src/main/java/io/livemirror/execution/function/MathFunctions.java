@@ -73,6 +73,22 @@ final class MathFunctions {
         addDoubleFunction(registry, name, function);
         registry.addFunction(
                 name + "(numeric) numeric", row -> row.getNumeric(0).round(0, mode));
+        registry.addSpecialization(name + "(numeric) numeric", (_, general) -> (arguments, rowCount) -> {
+            if (!(arguments[0] instanceof LongVector input) || LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
+                return general.apply(arguments, rowCount);
+            }
+            long divisor = Numeric.getPowerOfTen(input.scale());
+            return RowKernels.mapLongs(input, rowCount, value -> divideWithMode(value, divisor, mode), 0);
+        });
+    }
+
+    private static long divideWithMode(long value, long divisor, RoundingMode mode) {
+        return switch (mode) {
+            case FLOOR -> Math.floorDiv(value, divisor);
+            case CEILING -> Math.ceilDiv(value, divisor);
+            case DOWN -> value / divisor;
+            default -> LongArithmetic.divideRounded(value, divisor);
+        };
     }
 
     private static Kernel createRoundKernel(Call call, EvaluationContext context) {

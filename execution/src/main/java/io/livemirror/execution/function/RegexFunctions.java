@@ -1,5 +1,8 @@
 package io.livemirror.execution.function;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import io.livemirror.core.type.Utf8;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
@@ -22,22 +25,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The regular expression operators and functions, and SIMILAR TO. */
 final class RegexFunctions {
-    private static final int MAX_CACHED_PATTERNS = 256;
-    private static final int MAX_CACHED_LENGTH = 1 << 15;
-    private static final AtomicInteger CACHED_LENGTH = new AtomicInteger();
-    private static final int ALL_MATCHES = Integer.MAX_VALUE;
-    private static final Map<List<Object>, Regex> PATTERNS = new ConcurrentHashMap<>();
+private static final int ALL_MATCHES = Integer.MAX_VALUE;
+
+/** Literal text of a replacement, followed by a group of the match, or by none if {@code group} is negative. */
+private record ReplacementPart(byte[] text, int group) {}
 
     private RegexFunctions() {}
 
     static void register(FunctionRegistry registry) {
         for (String operator : List.of("~", "!~", "~*", "!~*")) {
             for (String type : List.of("text", "bpchar", "name")) {
-                registry.addFunction(
-                        "%s(%s, text) bool".formatted(operator, type),
-                        row -> compilePattern(row, row.getString(1), operator.endsWith("*") ? "i" : "")
-                                        .occursIn(row.getString(0))
-                                != operator.startsWith("!"));
+String signature = "%s(%s, text) bool".formatted(operator, type);
+String flags = operator.endsWith("*") ? "i" : "";
+boolean isNegated = operator.startsWith("!");
+registry.addFunction(signature, row -> row.compilePattern(row.getString(1), flags).occursIn(row.getString(0)) != isNegated);
+addSpecialization(registry, signature, (row, _) -> createTestKernel(row.compilePattern(row.getString(1), flags), isNegated));
             }
         }
         for (String optional : List.of("", ", text")) {
@@ -61,9 +63,10 @@ final class RegexFunctions {
             registry.addSetReturningFunction(
                     "regexp_split_to_table" + parameters + "text",
                     row -> splitText(row).iterator());
-            registry.addFunction(
-                    "regexp_replace(text, text, text" + optional + ") text",
-                    row -> replaceMatches(row, 0, row.getString(3, "").contains("g") ? 0 : 1, 3));
+addSpecialization(registry, "regexp_like" + parameters + "bool", (row, _) -> createTestKernel(compileSingle(row, 2), false));
+String replaceSignature = "regexp_replace(text, text, text" + optional + ") text";
+registry.addFunction(replaceSignature, row -> replaceMatches(row, createReplacer(row)));
+addSpecialization(registry, replaceSignature, (row, _) -> SliceKernels.fromWriter(createReplacer(row)));
             registry.addFunction(
                     "similar_to_escape(text" + optional + ") text",
                     row -> translateSimilarPattern(row.getString(0), row.getString(1, "\\")));
@@ -74,14 +77,14 @@ final class RegexFunctions {
                 List.of("int4", "text"),
                 "text",
                 row -> replaceMatches(
-                        row, readOption(row, 3, 1) - 1, row.getCount() > 4 ? readOption(row, 4, 0) : 1, 5));
+                        row, createReplacer(row, readOption(row, 3, 1) - 1, row.getCount() > 4 ? readOption(row, 4, 0) : 1, 5)));
         addOverloads(
                 registry,
                 "regexp_count(text, text",
                 List.of("int4", "text"),
                 "int4",
                 row -> (long) compileSingle(row, 3)
-                        .findMatches(row.getString(0), readOption(row, 2, 1) - 1, ALL_MATCHES)
+                        .findMatches(row.getBytes(0), readOption(row, 2, 1) - 1, ALL_MATCHES)
                         .size());
         addOverloads(
                 registry,
@@ -96,6 +99,8 @@ final class RegexFunctions {
                 "int4",
                 RegexFunctions::findPosition);
         registry.addFunction("substring(text, text) text", row -> extractText(row, row.getString(1)));
+addSpecialization(registry, "substring(text, text) text", (row, general) -> createExtractKernel(compileSingle(row, 2), 1, general));
+addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> createExtractKernel(compileSingle(row, 2), 0, general));
         registry.addFunction(
                 "substring(text, text, text) text",
                 row -> extractText(row, translateSimilarPattern(row.getString(1), row.getString(2))));
@@ -118,33 +123,41 @@ final class RegexFunctions {
         }
     }
 
-    private static Regex compilePattern(Arguments row, String pattern, String flags) {
-        CharacterRules rules = CharacterRules.fromType(row.getType(0));
-        List<Object> key = List.of(pattern, flags, rules);
-        Regex regex = PATTERNS.get(key);
-        if (regex == null) {
-            ThreadBudget.reserveForObjects(pattern.length());
-            regex = new Regex(pattern, flags, rules);
-            if (pattern.length() <= MAX_CACHED_LENGTH) {
-                if (CACHED_LENGTH.addAndGet(pattern.length()) > MAX_CACHED_LENGTH
-                        || PATTERNS.size() > MAX_CACHED_PATTERNS) {
-                    PATTERNS.clear();
-                    CACHED_LENGTH.set(pattern.length());
-                }
-                PATTERNS.put(key, regex);
+    /** Compiles a constant pattern once. An invalid one must fail only if a row reaches it, as in the general kernel. */
+    private static void addSpecialization(FunctionRegistry registry, String signature, BiFunction<Arguments, Kernel, Kernel> specializer) {
+        registry.addSpecialization(signature, (row, general) -> {
+            try {
+                return specializer.apply(row, general);
+            } catch (LivemirrorException _) {
+                return general;
             }
-        }
-        return regex;
+        });
+    }
+
+    private static Kernel createTestKernel(Regex regex, boolean isNegated) {
+        return RowKernels.fromSliceFunction((data, start, length) -> regex.occursIn(data, start, length) != isNegated ? 1 : 0);
+    }
+
+    private static Kernel createExtractKernel(Regex regex, int maxGroup, Kernel general) {
+        int group = Math.min(regex.getGroupCount(), maxGroup);
+        return SliceKernels.fromSlicer(
+                (data, start, end) -> {
+                    regex.startSearch(data, start, end - start, 0);
+                    RegexMatch match = regex.findNextMatch();
+                    return match == null || match.getStart(group) < 0
+                            ? SliceKernels.NULL_SLICE
+                            : SliceKernels.packSlice(match.getStart(group), match.getEnd(group));
+                },
+                general);
     }
 
     private static Regex compileGlobal(Arguments row, int flagsIndex) {
-        return compilePattern(
-                row, row.getString(1), row.getString(flagsIndex, "").replace("g", ""));
+        return row.compilePattern(row.getString(1), row.getString(flagsIndex, "").replace("g", ""));
     }
 
     /** Compiles the pattern of a function for which the option g is an error. */
     private static Regex compileSingle(Arguments row, int flagsIndex) {
-        return compilePattern(row, row.getString(1), row.getString(flagsIndex, ""));
+        return row.compilePattern(row.getString(1), row.getString(flagsIndex, ""));
     }
 
     /** Returns an optional integer argument, whose default is also its minimum. */
@@ -161,13 +174,13 @@ final class RegexFunctions {
         List<Integer> groups = IntStream.rangeClosed(Math.min(regex.getGroupCount(), 1), regex.getGroupCount())
                 .boxed()
                 .toList();
-        return regex.findMatches(row.getString(0), 0, maxCount).stream()
+        return regex.findMatches(row.getBytes(0), 0, maxCount).stream()
                 .map(match -> Values.mapElements(groups, group -> match.findText((Integer) group)));
     }
 
     private static @Nullable String extractText(Arguments row, String pattern) {
-        Regex regex = compilePattern(row, pattern, "");
-        List<RegexMatch> matches = regex.findMatches(row.getString(0), 0, 1);
+        Regex regex = row.compilePattern(pattern, "");
+        List<RegexMatch> matches = regex.findMatches(row.getBytes(0), 0, 1);
         return matches.isEmpty() ? null : matches.getFirst().findText(Math.min(regex.getGroupCount(), 1));
     }
 
@@ -178,7 +191,7 @@ final class RegexFunctions {
         int occurrence = readOption(row, 3, 1);
         int group = readOption(row, flagsIndex + 1, 0);
         Regex regex = compileSingle(row, flagsIndex);
-        List<RegexMatch> matches = regex.findMatches(row.getString(0), firstIndex, occurrence);
+        List<RegexMatch> matches = regex.findMatches(row.getBytes(0), firstIndex, occurrence);
         return matches.size() < occurrence
                 ? null
                 : reader.apply(matches.getLast(), regex.getGroupCount() == 0 && group == 1 ? 0 : group);
@@ -191,55 +204,81 @@ final class RegexFunctions {
                     SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"endoption\": " + endOption);
         }
         Object position = readOccurrence(
-                row, 5, (match, group) -> 1L + (endOption == 0 ? match.getStart(group) : match.getEnd(group)));
+                row, 5, (match, group) -> match.getStart(group) < 0 ? 0L : 1L + Utf8.countCodePoints(row.getBytes(0), 0, endOption == 0 ? match.getStart(group) : match.getEnd(group)));
         return position == null ? 0L : position;
     }
 
     /** Empty matches at either end of the text, or just after another match, do not split it. */
     private static List<String> splitText(Arguments row) {
-        int[] text = row.getString(0).codePoints().toArray();
+        byte[] text = row.getBytes(0);
         List<String> parts = new ArrayList<>();
         int start = 0;
-        for (RegexMatch match : compileSingle(row, 2).findMatches(row.getString(0), 0, ALL_MATCHES)) {
+        for (RegexMatch match : compileSingle(row, 2).findMatches(text, 0, ALL_MATCHES)) {
             if (match.getStart(0) < text.length && match.getEnd(0) > start) {
-                parts.add(new String(text, start, match.getStart(0) - start));
+                parts.add(new String(text, start, match.getStart(0) - start, StandardCharsets.UTF_8));
                 start = match.getEnd(0);
             }
         }
-        parts.add(new String(text, start, text.length - start));
+        parts.add(new String(text, start, text.length - start, StandardCharsets.UTF_8));
         return parts;
     }
 
-    /** Replaces the 1-based {@code occurrence}, or every match if that is 0. */
-    private static String replaceMatches(Arguments row, int firstIndex, int occurrence, int flagsIndex) {
-        int[] text = row.getString(0).codePoints().toArray();
-        List<RegexMatch> matches = compileGlobal(row, flagsIndex)
-                .findMatches(row.getString(0), firstIndex, occurrence == 0 ? ALL_MATCHES : occurrence);
-        StringBuilder result = new StringBuilder();
-        int start = 0;
-        for (RegexMatch match : matches.subList(Math.clamp(occurrence - 1L, 0, matches.size()), matches.size())) {
-            appendReplacement(
-                    result.append(new String(text, start, match.getStart(0) - start)), row.getString(2), match);
-            start = match.getEnd(0);
-        }
-        return result.append(new String(text, start, text.length - start)).toString();
+    private static byte[] replaceMatches(Arguments row, SliceKernels.Writer replacer) {
+        byte[] text = row.getBytes(0);
+        ResultBuffer output = new ResultBuffer(text.length);
+        replacer.writeResult(text, 0, text.length, output);
+        return Arrays.copyOf(output.getData(), output.getLength());
     }
 
-    private static void appendReplacement(StringBuilder result, String replacement, RegexMatch match) {
+    private static SliceKernels.Writer createReplacer(Arguments row) {
+        return createReplacer(row, 0, row.getString(3, "").contains("g") ? 0 : 1, 3);
+    }
+
+    /** Replaces the 1-based {@code occurrence}, or every match if that is 0. */
+    private static SliceKernels.Writer createReplacer(Arguments row, int firstIndex, int occurrence, int flagsIndex) {
+        Regex regex = compileGlobal(row, flagsIndex);
+        List<ReplacementPart> replacement = parseReplacement(row.getString(2));
+        return (data, start, end, output) -> {
+            regex.startSearch(data, start, end - start, firstIndex);
+            int position = start;
+            for (int number = 1; (occurrence == 0 || number <= occurrence) && regex.findNextMatch() instanceof RegexMatch match; number++) {
+                if (number >= occurrence) {
+                    output.appendRange(data, position, match.getStart(0));
+                    appendReplacement(replacement, match, data, output);
+                    position = match.getEnd(0);
+                }
+            }
+            output.appendRange(data, position, end);
+        };
+    }
+
+    private static void appendReplacement(List<ReplacementPart> replacement, RegexMatch match, byte[] data, ResultBuffer output) {
+        for (ReplacementPart part : replacement) {
+            output.appendBytes(part.text);
+            if (part.group >= 0 && match.getStart(part.group) >= 0) {
+                output.appendRange(data, match.getStart(part.group), match.getEnd(part.group));
+            }
+        }
+    }
+
+    private static List<ReplacementPart> parseReplacement(String replacement) {
+        List<ReplacementPart> parts = new ArrayList<>();
+        StringBuilder text = new StringBuilder();
         int index = 0;
         while (index < replacement.length()) {
             char character = replacement.charAt(index++);
-            int group = character == '\\' && index < replacement.length()
-                    ? "&123456789".indexOf(replacement.charAt(index))
-                    : -1;
-            if (group >= 0) {
-                result.append(Objects.requireNonNullElse(match.findText(group), ""));
-            } else {
-                result.append(character);
+            int group = character == '\\' && index < replacement.length() ? "&123456789".indexOf(replacement.charAt(index)) : -1;
+            if (group < 0) {
+                text.append(character);
             }
             index += group >= 0 || (character == '\\' && replacement.startsWith("\\", index)) ? 1 : 0;
-            Values.checkByteCount(result.length());
+            if (group >= 0 || index == replacement.length()) {
+                ThreadBudget.reserveForObjects(parts.size());
+                parts.add(new ReplacementPart(text.toString().getBytes(StandardCharsets.UTF_8), group));
+                text.setLength(0);
+            }
         }
+        return parts;
     }
 
     private static String translateSimilarPattern(String pattern, String escape) {

@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.Expression;
@@ -9,6 +10,7 @@ import java.util.stream.LongStream;
 
 /** Runs {@link TableFunction}: outputs each input row with each row of a set-returning call. */
 public final class TableFunctionSink extends StreamingSink {
+
     private final SetReturningCall call;
     private final boolean hasOrdinality;
     private final OperatorContext context;
@@ -22,22 +24,15 @@ public final class TableFunctionSink extends StreamingSink {
 
     @Override
     public void accept(Batch batch) {
-        for (int row = 0; row < batch.rowCount(); row++) {
-            long nextOrdinal = 1;
-            for (Iterator<Batch> results = call.evaluateRow(batch, row); results.hasNext(); ) {
-                Batch result = results.next();
-                int count = result.rowCount();
-                if (hasOrdinality) {
-                    long[] ordinals =
-                            LongStream.range(nextOrdinal, nextOrdinal + count).toArray();
-                    result = result.appendColumns(new LongVector(ordinals, null));
-                    nextOrdinal += count;
-                }
-                if (count > 0) {
-                    output.accept(batch.repeatRow(row, count).appendColumns(result.columns()));
-                }
-                context.yieldToScheduler();
-            }
-        }
+int start = 0;
+while (start < batch.rowCount()) {
+            int count = Math.min(call.getPreferredRowCount(), batch.rowCount() - start);
+            Batch slice = batch.select(Vectors.createRange(start, count), count);
+            call.evaluateRows(slice, (results, inputRows, ordinals) -> {
+            Batch rows = slice.select(inputRows, results.rowCount()).appendColumns(results.columns());
+            output.accept(hasOrdinality ? rows.appendColumns(new LongVector(ordinals, null)) : rows);
+            context.yieldToScheduler();
+        });
+start += count;}
     }
 }

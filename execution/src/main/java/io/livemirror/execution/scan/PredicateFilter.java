@@ -118,7 +118,7 @@ final class PredicateFilter {
     private int filterBuffers(int rowCount) {
         ColumnVector[] vectors = new ColumnVector[buffers.length];
         for (int index = 0; index < buffers.length; index++) {
-            vectors[index] = buffers[index].toVector();
+            vectors[index] = RowGroupScanner.readVector(buffers[index], types.get(index));
         }
         return filterVectors(vectors, rowCount);
     }

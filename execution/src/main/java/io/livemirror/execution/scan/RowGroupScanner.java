@@ -1,5 +1,7 @@
 package io.livemirror.execution.scan;
 
+import io.livemirror.core.type.NumericVectors;
+import io.livemirror.core.type.TypeKind;
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_SHIFT;
 
@@ -380,11 +382,17 @@ public final class RowGroupScanner {
         }
         ColumnVector[] vectors = new ColumnVector[outputBuffers.length];
         for (int column = 0; column < vectors.length; column++) {
-            vectors[column] = outputBuffers[column].toVector();
+            vectors[column] = readVector(outputBuffers[column], columnTypes.get(column));
         }
         releaseBlocks(columns);
         sink.accept(new Batch(vectors, bufferedRowCount));
         discardRows();
+    }
+
+    /** Returns the decoded rows. A wide numeric column seldom uses its width, and operators are far faster on longs. */
+    static ColumnVector readVector(VectorBuffer buffer, DataType type) {
+        ColumnVector vector = buffer.toVector();
+        return type.kind() == TypeKind.NUMERIC ? NumericVectors.narrowVector(vector, buffer.getRowCount()) : vector;
     }
 
     private void discardRows() {

@@ -1,14 +1,15 @@
 package io.livemirror.execution.function.regex;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The bounds of a match, which is group 0, and of its groups, in code points; -1 for a group that did not match. */
+/** The bounds of a match, which is group 0, and of its groups, as byte indexes; -1 for a group that did not match. */
 public final class RegexMatch {
-    private final int[] text;
+    private final byte[] text;
     private final int[] bounds;
 
-    RegexMatch(int[] text, int groupCount) {
+    RegexMatch(byte[] text, int groupCount) {
         this.text = text;
         bounds = new int[2 * (groupCount + 1)];
         Arrays.fill(bounds, -1);
@@ -28,6 +29,6 @@ public final class RegexMatch {
     }
 
     public @Nullable String findText(int group) {
-        return getStart(group) < 0 ? null : new String(text, getStart(group), getEnd(group) - getStart(group));
+        return getStart(group) < 0 ? null : new String(text, getStart(group), getEnd(group) - getStart(group), StandardCharsets.UTF_8);
     }
 }

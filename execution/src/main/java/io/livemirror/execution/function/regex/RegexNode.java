@@ -14,13 +14,23 @@ sealed interface RegexNode {
         SHORTEST
     }
 
-    /** Tests the position before {@code text[index]}. */
+    /** Tests the position between two characters, each of which is -1 beyond the text. */
     @FunctionalInterface
     interface PositionTest {
-        boolean test(int[] text, int index);
+        boolean test(int previous, int next);
     }
 
-    record CharacterSet(IntPredicate members) implements RegexNode {}
+/** {@code literal} is the only member, or the lower case of a letter whose two ASCII cases are the members. */
+    record CharacterSet(IntPredicate members, int literal) implements RegexNode {
+        static final int NO_LITERAL = -1;
+
+        CharacterSet(IntPredicate members) {
+            this(members, NO_LITERAL);
+        }
+    }
+
+    /** The start or the end of the text. */
+    record Anchor(boolean isStart) implements RegexNode {}
 
     record Constraint(PositionTest test) implements RegexNode {}
 

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.function.regex.RegexNode.Alternation;
+import io.livemirror.execution.function.regex.RegexNode.Anchor;
 import io.livemirror.execution.function.regex.RegexNode.CharacterSet;
 import io.livemirror.execution.function.regex.RegexNode.Constraint;
 import io.livemirror.execution.function.regex.RegexNode.Group;
@@ -51,6 +52,8 @@ final class RegexParser {
     int getGroupCount() {
         return groupCount;
     }
+
+boolean ignoresCase() {return ignoresCase;}
 
     RegexNode parsePattern() {
         if (!isLiteral) {
@@ -102,7 +105,7 @@ final class RegexParser {
             List<RegexNode> items = new ArrayList<>();
             while (index < pattern.length() && "|)".indexOf(pattern.charAt(index)) < 0) {
                 RegexNode atom = parseAtom();
-                items.add(atom instanceof Constraint || atom instanceof Lookaround ? atom : parseQuantifier(atom));
+                items.add(atom instanceof Anchor || atom instanceof Constraint || atom instanceof Lookaround ? atom : parseQuantifier(atom));
             }
             branches.add(new Sequence(items));
         } while (acceptText("|"));
@@ -154,16 +157,13 @@ final class RegexParser {
         if (acceptText("[[:<:]]") || acceptText("[[:>:]]")) {
             return createWordConstraint(pattern.charAt(index - 4) == '<' ? 'm' : 'M');
         }
-        boolean isMultiline = anchorsAtNewline;
         int character = readCharacter();
         return switch (character) {
             case '(' -> parseParentheses();
             case '[' -> parseBracket();
             case '.' -> createComplement(_ -> false);
-            case '^' ->
-                new Constraint((text, position) -> position == 0 || (isMultiline && text[position - 1] == '\n'));
-            case '$' ->
-                new Constraint((text, position) -> position == text.length || (isMultiline && text[position] == '\n'));
+            case '^' -> anchorsAtNewline ? new Constraint((previous, _) -> previous < 0 || previous == '\n') : new Anchor(true);
+case '$' -> anchorsAtNewline ? new Constraint((_, next) -> next < 0 || next == '\n') : new Anchor(false);
             case '\\' -> parseEscape();
             default -> createCharacter(character);
         };
@@ -195,7 +195,7 @@ final class RegexParser {
         if (index < pattern.length() && "AZmMyY".indexOf(pattern.charAt(index)) >= 0) {
             int letter = readCharacter();
             return letter == 'A' || letter == 'Z'
-                    ? new Constraint((text, position) -> position == (letter == 'A' ? 0 : text.length))
+                    ? new Anchor(letter == 'A')
                     : createWordConstraint(letter);
         }
         IntPredicate members = acceptClassEscape();
@@ -203,9 +203,9 @@ final class RegexParser {
     }
 
     private RegexNode createWordConstraint(int letter) {
-        return new Constraint((text, position) -> {
-            boolean followsWord = position > 0 && rules.isWordCharacter(text[position - 1]);
-            boolean precedesWord = position < text.length && rules.isWordCharacter(text[position]);
+        return new Constraint((previous, next) -> {
+boolean followsWord = previous >= 0 && rules.isWordCharacter(previous);
+boolean precedesWord = next >= 0 && rules.isWordCharacter(next);
             return switch (letter) {
                 case 'm' -> !followsWord && precedesWord;
                 case 'M' -> followsWord && !precedesWord;
@@ -304,7 +304,10 @@ final class RegexParser {
     }
 
     private RegexNode createCharacter(int expected) {
-        return new CharacterSet(matchCharacter(expected));
+        int literal = ignoresCase
+                ? (expected <= Byte.MAX_VALUE ? rules.toLowerCase(expected) : CharacterSet.NO_LITERAL)
+                : (expected < Character.MIN_SURROGATE ? expected : CharacterSet.NO_LITERAL);
+        return new CharacterSet(matchCharacter(expected), literal);
     }
 
     private RegexNode createComplement(IntPredicate members) {

@@ -1,0 +1,111 @@
+package io.livemirror.core.type;
+
+import java.util.stream.IntStream;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.core.vector.DictionaryVector;
+/** Reads the numerics of a vector without boxing them, whether it holds longs or the byte form. */
+public final class NumericVectors {
+    /** The scale of a value that is not finite, or that a {@link LongVector} cannot hold. */
+    public static final int NO_SCALE = -1;
+
+    private static final long MAX_UNSCALED = Numeric.getPowerOfTen(DataType.MAX_LONG_PRECISION);
+    /** Far above the relative error of {@link #approximateValue}. */
+    private static final double MIN_DECISIVE_DIFFERENCE = 1e-13;
+
+    private static final double[] INVERSE_POWERS_OF_TEN =
+            IntStream.range(0, 64).mapToDouble(scale -> Math.pow(10, -scale)).toArray();
+    private static final int MAX_APPROXIMATED_LENGTH = 64;
+
+    private NumericVectors() {}
+
+    /** Returns the scale of a value in byte form, or {@link #NO_SCALE}. */
+    public static int readShortScale(byte[] data, int start, int length) {
+        if (length <= Numeric.HEADER_LENGTH || length > Numeric.HEADER_LENGTH + Long.BYTES) {
+            return NO_SCALE;
+        }
+        int scale = readScale(data, start);
+        if (length == Numeric.HEADER_LENGTH + Long.BYTES) {
+            long unscaled = readUnscaled(data, start, length);
+            if (unscaled <= -MAX_UNSCALED || unscaled >= MAX_UNSCALED) {
+                return NO_SCALE;
+            }
+        }
+        return scale <= DataType.MAX_LONG_PRECISION ? scale : NO_SCALE;
+    }
+
+    /** Returns the digits of a value that has a {@linkplain #readShortScale short scale}. */
+    public static long readUnscaled(byte[] data, int start, int length) {
+        int byteCount = length - Numeric.HEADER_LENGTH;
+        return Long.reverseBytes(ByteArrays.getPartialLong(data, start + Numeric.HEADER_LENGTH, byteCount))
+                >> (Long.SIZE - Byte.SIZE * byteCount);
+    }
+
+    private static int readScale(byte[] data, int start) {
+        return (data[start + 1] & 0xFF) << Byte.SIZE | (data[start + 2] & 0xFF);
+    }
+
+    /** Returns the values as longs if they all fit and have one scale, and otherwise {@code vector} itself. */
+    public static ColumnVector narrowVector(ColumnVector vector, int rowCount) {
+        if (vector instanceof LongVector) {
+            return vector;
+        }
+        BytesVector bytes = Vectors.toBytes(vector, rowCount);
+        byte[] data = bytes.data();
+        long[] values = new long[rowCount];
+        int commonScale = NO_SCALE;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (!bytes.isNull(rowIndex)) {
+                int start = bytes.starts()[rowIndex];
+                int length = bytes.lengths()[rowIndex];
+                int scale = readShortScale(data, start, length);
+                if (scale == NO_SCALE || (scale != commonScale && commonScale != NO_SCALE)) {
+                    return vector;
+                }
+                commonScale = scale;
+                values[rowIndex] = readUnscaled(data, start, length);
+            }
+        }
+        return commonScale == NO_SCALE ? vector : new LongVector(values, vector.nulls(), commonScale);
+    }
+
+    /** Compares two rows that are not null. Only values that are very close are decoded. */
+    public static int compareRows(ColumnVector left, int leftIndex, ColumnVector right, int rightIndex) {
+        double leftValue = approximateValue(left, leftIndex);
+        double rightValue = approximateValue(right, rightIndex);
+        if (Math.abs(leftValue - rightValue) > MIN_DECISIVE_DIFFERENCE * Math.abs(leftValue)) {
+            return leftValue < rightValue ? -1 : 1;
+        }
+        return Numeric.read(left, leftIndex).compareTo(Numeric.read(right, rightIndex));
+    }
+
+    /** Returns NaN for a value that is not finite or has very many digits. */
+    private static double approximateValue(ColumnVector vector, int rowIndex) {
+        if (vector instanceof LongVector longs) {
+            long value = longs.values()[rowIndex];
+            return value == LongVector.NUMERIC_NAN ? Double.NaN : (double) value * INVERSE_POWERS_OF_TEN[longs.scale()];
+        }
+        if (vector instanceof DictionaryVector coded) {
+            return approximateValue(coded.dictionary(), coded.codes()[rowIndex]);
+        }
+        BytesVector bytes = (BytesVector) vector;
+        int start = bytes.starts()[rowIndex];
+        int length = bytes.lengths()[rowIndex];
+        if (length == 1 || length > MAX_APPROXIMATED_LENGTH || readScale(bytes.data(), start) >= INVERSE_POWERS_OF_TEN.length) {
+            return Double.NaN;
+        }
+        int leadingLength = Math.min(length, Numeric.HEADER_LENGTH + Long.BYTES);
+        return Math.scalb((double) readUnscaled(bytes.data(), start, leadingLength), Byte.SIZE * (length - leadingLength))
+                * INVERSE_POWERS_OF_TEN[readScale(bytes.data(), start)];
+    }
+
+    /** Returns the number of decimal digits of a {@code magnitude} that is not negative; 0 has none. */
+    public static int countDigits(long magnitude) {
+        // 1233 / 4096 is just below the decimal logarithm of 2.
+        int estimate = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 >>> 12;
+        return magnitude >= Numeric.getPowerOfTen(estimate) ? estimate + 1 : estimate;
+    }
+}

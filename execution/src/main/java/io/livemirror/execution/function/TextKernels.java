@@ -1,0 +1,131 @@
+package io.livemirror.execution.function;
+
+import java.util.List;
+import java.util.Arrays;
+import io.livemirror.core.type.Utf8;
+import io.livemirror.core.encoding.SubstringSearch;
+import static io.livemirror.execution.function.SliceKernels.packSlice;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** The common string functions on UTF-8 bytes, for calls in which only the first argument varies. */
+final class TextKernels {
+    private static final long EMPTY_SLICE = 0;
+
+    private TextKernels() {}
+
+    static void register(FunctionRegistry registry) {
+        registry.addSpecialization("split_part(text, text, int4) text", (row, general) -> {
+            SubstringSearch separator = new SubstringSearch(row.getString(1));
+            int position = row.getInt(2);
+            return position == 0 || separator.getLength() == 0
+                    ? general
+                    : SliceKernels.fromSlicer((data, start, end) -> findPart(data, start, end, separator, position), general);
+        });
+        registry.addSpecialization("left(text, int4) text", (row, general) -> {
+            long count = row.getLong(1);
+            return SliceKernels.fromSlicer((data, start, end) -> packSlice(start, findOffset(data, start, end, count)), general);
+        });
+        registry.addSpecialization("right(text, int4) text", (row, general) -> {
+            int count = row.getInt(1);
+            return count == 0 || count == Integer.MIN_VALUE
+                    ? general
+                    : SliceKernels.fromSlicer((data, start, end) -> packSlice(findOffset(data, start, end, -count), end), general);
+        });
+        for (String name : List.of("position", "strpos")) {
+            registry.addSpecialization(name + "(text, text) int4", (row, _) -> {
+                SubstringSearch target = new SubstringSearch(row.getString(1));
+                return RowKernels.fromSliceFunction((data, start, length) -> {
+                    int index = target.findFirst(data, start, start + length);
+                    return index < 0 ? 0 : Utf8.countCodePoints(data, start, index - start) + 1L;
+                });
+            });
+        }
+        for (String name : List.of("starts_with", "^@")) {
+            registry.addSpecialization(name + "(text, text) bool", (row, _) -> {
+                byte[] prefix = row.getBytes(1);
+                return RowKernels.fromSliceFunction((data, start, length) ->
+                        Arrays.equals(data, start, start + Math.min(length, prefix.length), prefix, 0, prefix.length) ? 1 : 0);
+            });
+        }
+        for (String name : List.of("ltrim", "rtrim", "btrim")) {
+            for (String parameters : List.of("(text) text", "(text, text) text")) {
+                registry.addSpecialization(
+                        name + parameters,
+                        (row, general) -> createTrimKernel(row.getString(1, " "), !name.equals("rtrim"), !name.equals("ltrim"), general));
+            }
+        }
+        registry.addSpecialization("replace(text, text, text) text", TextKernels::createReplaceKernel);
+        registry.addSpecialization("string_to_array(text, text) text[]", TextKernels::createSplitKernel);
+    }
+
+    /** Returns the index {@code count} code points after the start or, if that is negative, before the end. */
+    private static int findOffset(byte[] data, int start, int end, long count) {
+        return count >= 0 ? Utf8.skipCodePoints(data, start, end, count) : Utf8.skipCodePointsBackward(data, start, end, -count);
+    }
+
+    private static long findPart(byte[] data, int start, int end, SubstringSearch separator, int position) {
+        int partStart = start;
+        for (int partNumber = 1; ; partNumber++) {
+            int partEnd = separator.findFirst(data, partStart, end);
+            if (partNumber == position) {
+                return packSlice(partStart, partEnd < 0 ? end : partEnd);
+            }
+            if (partEnd < 0) {
+                return position < 0 && partNumber + position >= 0
+                        ? findPart(data, start, end, separator, partNumber + position + 1)
+                        : EMPTY_SLICE;
+            }
+            partStart = partEnd + separator.getLength();
+        }
+    }
+
+    private static Kernel createTrimKernel(String characters, boolean trimsStart, boolean trimsEnd, Kernel general) {
+        boolean[] isTrimmed = new boolean[1 << Byte.SIZE];
+        for (byte character : characters.getBytes(UTF_8)) {
+            if (character < 0) {
+                return general;
+            }
+            isTrimmed[character] = true;
+        }
+        return SliceKernels.fromSlicer(
+                (data, start, end) -> {
+                    int first = start;
+                    int last = end;
+                    while (trimsStart && first < last && isTrimmed[data[first] & 0xFF]) {
+                        first++;
+                    }
+                    while (trimsEnd && first < last && isTrimmed[data[last - 1] & 0xFF]) {
+                        last--;
+                    }
+                    return packSlice(first, last);
+                },
+                general);
+    }
+
+    private static Kernel createReplaceKernel(Arguments row, Kernel general) {
+        SubstringSearch target = new SubstringSearch(row.getString(1));
+        byte[] replacement = row.getBytes(2);
+        return target.getLength() == 0 ? general : SliceKernels.fromWriter((data, start, end, output) -> {
+            int position = start;
+            for (int index = target.findFirst(data, start, end); index >= 0; index = target.findFirst(data, position, end)) {
+                output.appendRange(data, position, index);
+                output.appendBytes(replacement);
+                position = index + target.getLength();
+            }
+            output.appendRange(data, position, end);
+        });
+    }
+
+    private static Kernel createSplitKernel(Arguments row, Kernel general) {
+        SubstringSearch separator = new SubstringSearch(row.getString(1));
+        return separator.getLength() == 0 ? general : SliceKernels.fromWriter((data, start, end, output) -> {
+            int partStart = start;
+            while (partStart <= end && start < end) {
+                int index = separator.findFirst(data, partStart, end);
+                int partEnd = index < 0 ? end : index;
+                output.appendElement(data, partStart, partEnd);
+                partStart = partEnd + separator.getLength();
+            }
+        });
+    }
+}
