@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -39,6 +40,14 @@ public final class StringInterner {
         slots = new long[Integer.highestOneBit(Math.max(expectedSize, 8)) * 4];
         descriptors = new long[slots.length / 2 + 1];
     }
+
+/** Removes all strings and reuses the arrays, which invalidates the earlier dictionaries and values. */
+public void clear() {
+entries.reset();
+Arrays.fill(slots, 0);
+dictionary = new Dictionary(values, 0);
+translatedDictionary = null;
+}
 
     public int getSize() {
         return entries.getRowCount();
@@ -82,7 +91,7 @@ public final class StringInterner {
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             codes[rowIndex] =
-                    (int) ByteArrays.hashBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
+                    (int) KeyHashes.hashBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
         }
         if (slots.length >= MIN_PREFETCH_SLOT_COUNT) {
             prefetchEntries(codes, rowCount);
@@ -145,7 +154,7 @@ public final class StringInterner {
     }
 
     public int internValue(byte[] data, int start, int length) {
-        return findOrAddEntry((int) ByteArrays.hashBytes(data, start, length), data, start, length);
+        return findOrAddEntry((int) KeyHashes.hashBytes(data, start, length), data, start, length);
     }
 
     private int findOrAddEntry(int hash, byte[] data, int start, int length) {

@@ -1,5 +1,7 @@
 package io.livemirror.core.type;
 
+import java.math.RoundingMode;import java.util.function.ToIntFunction;
+
 import java.util.stream.IntStream;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -19,6 +21,9 @@ public final class NumericVectors {
     private static final double[] INVERSE_POWERS_OF_TEN =
             IntStream.range(0, 64).mapToDouble(scale -> Math.pow(10, -scale)).toArray();
     private static final int MAX_APPROXIMATED_LENGTH = 64;
+
+private static final long NO_KEY = Long.MIN_VALUE;
+private static final long MAX_KEY_DIGITS = 1L << 56;
 
     private NumericVectors() {}
 
@@ -70,6 +75,48 @@ public final class NumericVectors {
             }
         }
         return commonScale == NO_SCALE ? vector : new LongVector(values, vector.nulls(), commonScale);
+    }
+
+    /**
+     * Returns longs that are equal exactly if the values are, at any scale: the digits without trailing zeros, below their
+     * scale. A value with too many digits for that gets the number, from 0 to 2^32, that {@code numbering} gives its key.
+     */
+    public static LongVector toEqualityKeys(ColumnVector vector, int rowCount, ToIntFunction<byte[]> numbering) {
+        long[] keys = new long[rowCount];
+        BytesVector bytes = vector instanceof LongVector ? null : Vectors.toBytes(vector, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (vector.isNull(rowIndex)) {
+                continue;
+            }
+            long key = NO_KEY;
+            if (vector instanceof LongVector longs) {
+                key = packKey(longs.values()[rowIndex], longs.scale());
+            } else if (bytes != null) {
+                int start = bytes.starts()[rowIndex];
+                int scale = readShortScale(bytes.data(), start, bytes.lengths()[rowIndex]);
+                key = scale == NO_SCALE ? NO_KEY : packKey(readUnscaled(bytes.data(), start, bytes.lengths()[rowIndex]), scale);
+            }
+            keys[rowIndex] = key == NO_KEY ? computeWideKey(Numeric.read(vector, rowIndex), numbering) : key;
+        }
+        return new LongVector(keys, vector.nulls());
+    }
+
+    private static long packKey(long unscaled, int scale) {
+        long digits = unscaled;
+        long keyScale = scale;
+        for (; keyScale > 0 && digits % 10 == 0; keyScale--) {
+            digits /= 10;
+        }
+        return digits > -MAX_KEY_DIGITS && digits < MAX_KEY_DIGITS ? keyScale * 2 * MAX_KEY_DIGITS + digits : NO_KEY;
+    }
+
+    private static long computeWideKey(Numeric value, ToIntFunction<byte[]> numbering) {
+        long key = NO_KEY;
+        if (value.isFinite() && value.getWeight() <= DataType.MAX_LONG_PRECISION / 4) {
+            Numeric rounded = Numeric.of(value.toBigDecimal().setScale(DataType.MAX_LONG_PRECISION, RoundingMode.DOWN).stripTrailingZeros());
+            key = rounded.fitsLong() && rounded.compareTo(value) == 0 ? packKey(rounded.toUnscaled(), rounded.getScale()) : NO_KEY;
+        }
+        return key != NO_KEY ? key : NO_KEY + Integer.toUnsignedLong(numbering.applyAsInt(ValueOrder.toKeyBytes(DataType.NUMERIC, value)));
     }
 
     /** Compares two rows that are not null. Only values that are very close are decoded. */

@@ -1,5 +1,6 @@
 package io.livemirror.core.vector;
 
+import io.livemirror.core.encoding.ByteArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -10,8 +11,6 @@ import java.util.Arrays;
  * callers first convert keys to a form in which equal values are identical. All bits of a hash are usable.
  */
 public final class KeyHashes {
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long NULL_HASH = 0x6A09E667F3BCC909L;
 
@@ -24,22 +23,23 @@ public final class KeyHashes {
     }
 
     public static long hashBytes(byte[] data, int start, int length) {
+int end = start + length;
         long hash = length * MULTIPLIER;
-        int position = start;
-        int end = start + length;
-        for (; position + Long.BYTES <= end; position += Long.BYTES) {
-            hash = (hash ^ (long) LONG_VIEW.get(data, position)) * MULTIPLIER;
-            hash ^= hash >>> 29;
+        if (length <= Long.BYTES) {
+            return hashLong(hash ^ ByteArrays.getPartialLong(data, start, length));
         }
-        long tail = 0;
-        if (position + Long.BYTES <= data.length) {
-            tail = (long) LONG_VIEW.get(data, position) & ((1L << (8 * (end - position))) - 1);
-        } else {
-            for (int shift = 0; position < end; position++, shift += 8) {
-                tail |= (data[position] & 0xFFL) << shift;
-            }
+        // Each step reads two words. The last two may overlap earlier ones, and each other.
+        int lastStart = Math.max(start, end - 2 * Long.BYTES);
+        for (int position = start; position < lastStart; position += 2 * Long.BYTES) {
+            hash = mixWords(hash, ByteArrays.getLong(data, position), ByteArrays.getLong(data, position + Long.BYTES));
         }
-        return hashLong(hash ^ tail);
+        return hashLong(mixWords(hash, ByteArrays.getLong(data, lastStart), ByteArrays.getLong(data, end - Long.BYTES)));
+    }
+
+    private static long mixWords(long hash, long first, long second) {
+        long left = first ^ NULL_HASH;
+        long right = second ^ hash;
+        return Math.unsignedMultiplyHigh(left, right) ^ (left * right + right);
     }
 
     /** Writes the hash of each row of {@code keys} to {@code hashes}. */

@@ -85,7 +85,8 @@ public final class VectorBuilder {
             reserveRows(1);
             values[rowCount++] = unscaledValue;
         } else {
-            appendBytes(Numeric.encodeUnscaled(unscaledValue, valueScale));
+            prepareBytes(Numeric.MAX_UNSCALED_LENGTH);
+finishBytes(Numeric.writeUnscaled(unscaledValue, valueScale, data, dataLength));
         }
     }
 
@@ -98,12 +99,18 @@ public final class VectorBuilder {
     }
 
     public void appendBytes(byte[] source, int start, int length) {
-        if (isLong) {
-            convertToBytes();
-        }
-        reserveRows(1);
-        reserveData(length);
-        System.arraycopy(source, start, data, dataLength, length);
+prepareBytes(length);
+System.arraycopy(source, start, data, dataLength, length);
+finishBytes(length);
+}
+
+private void prepareBytes(int maxLength) {
+if (isLong) {convertToBytes();}
+reserveRows(1);
+reserveData(maxLength);
+}
+
+private void finishBytes(int length) {
         starts[rowCount] = dataLength;
         lengths[rowCount++] = length;
         dataLength += length;
@@ -132,7 +139,7 @@ public final class VectorBuilder {
             return;
         }
         reserveRows(count);
-        if (vector instanceof LongVector longs && canCopyLongs(longs)) {
+        if (vector instanceof LongVector longs && canCopyLongs(longs, count)) {
             System.arraycopy(longs.values(), 0, values, rowCount, count);
             boolean[] sourceNulls = longs.nulls();
             if (sourceNulls != null) {
@@ -141,7 +148,7 @@ public final class VectorBuilder {
             rowCount += count;
             return;
         }
-        if (!isNumeric) {
+        if (!isNumeric || (!isLong && !(vector instanceof LongVector))) {
             appendAllBytes(Vectors.toBytes(vector, count), count);
             return;
         }
@@ -153,7 +160,7 @@ public final class VectorBuilder {
     /** Appends the rows of {@code vector} at {@code count} of {@code rowIndexes}, starting at {@code offset}. */
     public void appendSelected(ColumnVector vector, int[] rowIndexes, int offset, int count) {
         reserveRows(count);
-        if (count > 0 && vector instanceof LongVector longs && longs.nulls() == null && canCopyLongs(longs)) {
+        if (count > 0 && vector instanceof LongVector longs && longs.nulls() == null && canCopyLongs(longs, count)) {
             long[] source = longs.values();
             for (int index = 0; index < count; index++) {
                 values[rowCount + index] = source[rowIndexes[offset + index]];
@@ -161,16 +168,8 @@ public final class VectorBuilder {
             rowCount += count;
             return;
         }
-        if (!isLong && !isNumeric && count > 0) {
-            // Gathering the positions first lets their cache misses overlap.
-            ColumnVector selected = vector.select(
-                    offset == 0 ? rowIndexes : Arrays.copyOfRange(rowIndexes, offset, offset + count), count);
-            appendAllBytes(Vectors.toBytes(selected, count), count);
-            return;
-        }
-        for (int index = 0; index < count; index++) {
-            appendValue(vector, rowIndexes[offset + index]);
-        }
+// Gathering the positions first lets their cache misses overlap.
+appendAll(vector.select(offset == 0 ? rowIndexes : Arrays.copyOfRange(rowIndexes, offset, offset + count), count), count);
     }
 
     /** Returns the rows appended so far, without copying. They stay valid until {@link #clear}. */
@@ -214,12 +213,13 @@ public final class VectorBuilder {
         }
     }
 
-    private boolean canCopyLongs(LongVector vector) {
-        // The scale of a vector with nulls may belong to no value, so only a value may set or change ours.
-        return !isNumeric
-                || (vector.nulls() == null
-                        ? acceptScale(vector.scale())
-                        : isLong && hasScale && scale == vector.scale());
+    private boolean canCopyLongs(LongVector vector, int count) {
+if (!isNumeric) {return true;}
+        // The scale of a vector of nulls belongs to no value, so only a value may set or change ours.
+for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+if (!vector.isNull(rowIndex)) {return acceptScale(vector.scale());}
+}
+return isLong;
     }
 
     /** Returns whether a numeric of {@code valueScale} can be appended as a long. The first value sets the scale. */

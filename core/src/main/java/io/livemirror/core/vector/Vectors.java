@@ -1,5 +1,6 @@
 package io.livemirror.core.vector;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import java.util.Arrays;
@@ -46,7 +47,7 @@ public final class Vectors {
     }
 
     /**
-     * Concatenates the first {@code count} values of {@code source} at {@code targetStart}, and returns their end.
+     * Concatenates the first {@code count} values of {@code source} at {@code targetStart}, and returns their end. It may overwrite later bytes.
      *
      * @param lengths from {@code lengthOffset} on, the values' lengths, with 0 for a null
      */
@@ -59,7 +60,9 @@ public final class Vectors {
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
             int length = lengths[lengthOffset + rowIndex];
             if (length > 0 && source.starts()[rowIndex] != runStart + runLength) {
-                System.arraycopy(source.data(), runStart, target, position, runLength);
+if (position <= target.length - ByteArrays.COPY_PADDING) {
+ByteArrays.copyPadded(source.data(), runStart, target, position, runLength);
+} else { System.arraycopy(source.data(), runStart, target, position, runLength); }
                 position += runLength;
                 runStart = source.starts()[rowIndex];
                 runLength = 0;

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import org.jspecify.annotations.Nullable;
 import io.livemirror.core.vector.ColumnVector;
 
 /** The state of one aggregate call for groups that are numbered from 0. One thread at a time uses it. */
@@ -31,6 +32,16 @@ public interface Accumulator {
     /** Adds row {@code i} of the output of {@link #writeStates} to group {@code groupIds[i]}. */
     default void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
         addRows(groupIds, states, rowCount);
+    }
+
+    /** Returns the states of groups that each have one of the rows, or null if that needs {@link #addRows}. They may share arrays. */
+    default ColumnVector @Nullable [] convertToStates(ColumnVector[] arguments, int rowCount) {
+        return null;
+    }
+
+    /** Removes all groups and keeps the arrays. Returns false if the caller must create a new accumulator instead. */
+    default boolean tryClear() {
+        return false;
     }
 
     /** Returns the results of {@code count} groups, in new arrays. More rows may be added afterwards. */

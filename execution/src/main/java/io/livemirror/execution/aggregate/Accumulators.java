@@ -104,8 +104,8 @@ public final class Accumulators {
         return switch (function) {
             case COUNT -> new CountAccumulator();
             case SUM, AVG -> createSum(function == AggregateFunction.AVG, call);
-            case MIN, BOOL_AND, EVERY -> new ExtremumAccumulator(resultType, false);
-            case MAX, BOOL_OR -> new ExtremumAccumulator(resultType, true);
+            case MIN, BOOL_AND, EVERY -> createExtremum(resultType, false);
+            case MAX, BOOL_OR -> createExtremum(resultType, true);
             case BIT_AND -> new FoldAccumulator(resultType, (left, right) -> (Long) left & (Long) right);
             case BIT_OR -> new FoldAccumulator(resultType, (left, right) -> (Long) left | (Long) right);
             case BIT_XOR -> new FoldAccumulator(resultType, (left, right) -> (Long) left ^ (Long) right);
@@ -119,6 +119,10 @@ public final class Accumulators {
                         : new MomentsAccumulator(function);
         };
     }
+
+private static Accumulator createExtremum(DataType type, boolean isMaximum) {
+return StringExtremumAccumulator.supportsType(type) ? new StringExtremumAccumulator(isMaximum) : new ExtremumAccumulator(type, isMaximum);
+}
 
     private static Accumulator createSum(boolean isAverage, AggregateCall call) {
         return switch (call.resultType().kind()) {

@@ -1,5 +1,7 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.execution.operator.BatchSink;
+import java.util.function.Supplier;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -14,11 +16,15 @@ public final class Aggregations {
     private Aggregations() {}
 
     public static BlockingOperator create(Aggregate node, OperatorContext context) {
+return create(node, context, null);
+}
+
+/** A partial step may pass some of its output to {@code earlySinks} while it reads its input. */
+public static BlockingOperator create(Aggregate node, OperatorContext context, @Nullable Supplier<BatchSink> earlySinks) {
         return new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()),
                 node.step() == Step.FINAL,
-                node.step() == Step.PARTIAL,
-                context);
+                node.step() == Step.PARTIAL, context, earlySinks);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.core.encoding.ArrayKernels;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.vector.ColumnVector;
@@ -71,6 +72,23 @@ final class CountAccumulator implements Accumulator {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             counts[groupIds[rowIndex]] += stateCounts[rowIndex];
         }
+    }
+
+    @Override
+    public ColumnVector[] convertToStates(ColumnVector[] arguments, int rowCount) {
+        LongVector states = Vectors.repeatLong(1, rowCount);
+        boolean[] nulls = getNulls(arguments);
+        for (int rowIndex = 0; nulls != null && rowIndex < rowCount; rowIndex++) {
+            states.values()[rowIndex] = NullFlags.countPresent(nulls, rowIndex);
+        }
+        return new ColumnVector[] {states};
+    }
+
+    @Override
+    public boolean tryClear() {
+        Arrays.fill(counts, 0, groupCount, 0);
+        groupCount = 0;
+        return true;
     }
 
     @Override

@@ -1,5 +1,10 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.core.type.NumericVectors;
+import io.livemirror.execution.function.LongArithmetic;
+import io.livemirror.core.type.QuotientBuilder;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.encoding.ArrayKernels;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.error.LivemirrorException;
@@ -17,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code sum} and {@code avg} of integers and numerics. The state is the sum and the count. Longs of one scale are summed
- * as longs; an overflow, NaN or a value of another scale goes to an arbitrary-precision remainder of its group.
+ * as longs, and those of other scales in further accumulators. An overflow, NaN or a wide value goes to an arbitrary-precision remainder of its group.
  */
 final class ExactSumAccumulator implements Accumulator {
-    private static final int NO_SCALE = -1;
+    private static final int NO_SCALE = NumericVectors.NO_SCALE;
     private static final int REMAINDER_BYTES = 128;
     private static final int MIN_MASKED_ROW_COUNT = 128;
     /** The lowest magnitude that a numeric vector cannot hold as a long. */
@@ -41,6 +46,9 @@ final class ExactSumAccumulator implements Accumulator {
     /** A lower bound of the distance of every long sum from overflow. Checked additions set it to 0. */
     private long remainingMagnitude = Long.MAX_VALUE;
 
+/** The sums of the values with another scale than {@link #scale}, by scale. It is empty until there is one. */
+private @Nullable ExactSumAccumulator[] otherScales = {};
+
     private record Remainder(Numeric sum, long count) {}
 
     ExactSumAccumulator(boolean isAverage, DataType argumentType, DataType resultType) {
@@ -53,17 +61,76 @@ final class ExactSumAccumulator implements Accumulator {
     public void ensureCapacity(int groupCount) {
         this.groupCount = Math.max(this.groupCount, groupCount);
         cells = GroupArrays.ensureLength(cells, 2L * groupCount);
+for (ExactSumAccumulator other : otherScales) { if (other != null) {other.ensureCapacity(groupCount);} }
+    }
+
+    @Override
+    public boolean tryClear() {
+        Arrays.fill(cells, 0, 2 * groupCount, 0);
+        groupCount = 0;
+        scale = NO_SCALE;
+        remainingMagnitude = Long.MAX_VALUE;
+        return hasOnlyLongSums();
+    }
+
+    private boolean hasOnlyLongSums() {
+        return remainders.isEmpty() && otherScales.length == 0;
+    }
+
+    @Override
+    public ColumnVector @Nullable [] convertToStates(ColumnVector[] arguments, int rowCount) {
+        return arguments[0] instanceof LongVector longs && LongArithmetic.measureBits(longs.values(), rowCount) >= Long.SIZE - Long.numberOfLeadingZeros(MAX_UNSCALED)
+                ? null
+                : new ColumnVector[] {arguments[0], new CountAccumulator().convertToStates(arguments, rowCount)[0]};
+    }
+
+    /** Adds numerics of any scale and representation, each of which stands for one row or for its entry in {@code counts}. */
+    private void addMixedValues(int[] groupIds, ColumnVector vector, long @Nullable [] counts, int rowCount) {
+        BytesVector bytes = vector instanceof LongVector ? null : Vectors.toBytes(vector, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long count = counts == null ? 1 : counts[rowIndex];
+            if (count == 0 || vector.isNull(rowIndex)) {
+                continue;
+            }
+            if (vector instanceof LongVector longs) {
+                selectByScale(longs.scale()).addLong(groupIds[rowIndex], longs.values()[rowIndex], count, true);
+            } else if (bytes != null) {
+                int start = bytes.starts()[rowIndex];
+                int length = bytes.lengths()[rowIndex];
+                int valueScale = NumericVectors.readShortScale(bytes.data(), start, length);
+                if (valueScale == NO_SCALE) {
+                    addToRemainder(groupIds[rowIndex], Numeric.read(bytes, rowIndex), count);
+                } else {
+                    selectByScale(valueScale).addLong(groupIds[rowIndex], NumericVectors.readUnscaled(bytes.data(), start, length), count, true);
+                }
+            }
+        }
+    }
+
+    private ExactSumAccumulator selectByScale(int valueScale) {
+        if (scale == NO_SCALE || scale == valueScale) {
+            scale = valueScale;
+            remainingMagnitude = 0;
+            return this;
+        }
+        if (otherScales.length <= valueScale) {
+            otherScales = Arrays.copyOf(otherScales, valueScale + 1);
+        }
+        ExactSumAccumulator other = otherScales[valueScale];
+        if (other == null) {
+            other = new ExactSumAccumulator(false, DataType.NUMERIC, DataType.NUMERIC);
+            other.scale = valueScale;
+            other.ensureCapacity(groupCount);
+            otherScales[valueScale] = other;
+        }
+        return other;
     }
 
     @Override
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         ColumnVector vector = arguments[0];
         if (!(vector instanceof LongVector longs) || !acceptScale(longs, rowCount)) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (!vector.isNull(rowIndex)) {
-                    addToRemainder(groupIds[rowIndex], Numeric.read(vector, rowIndex), 1);
-                }
-            }
+addMixedValues(groupIds, vector, null, rowCount);
             return;
         }
         long[] values = longs.values();
@@ -155,7 +222,7 @@ final class ExactSumAccumulator implements Accumulator {
     @Override
     public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         // With a remainder, the display scale or a NaN could outlive the row that caused it.
-        if (!remainders.isEmpty() || !(arguments[0] instanceof LongVector longs) || !acceptScale(longs, rowCount)) {
+        if (!hasOnlyLongSums() || !(arguments[0] instanceof LongVector longs) || !acceptScale(longs, rowCount)) {
             return false;
         }
         boolean[] nulls = longs.nulls();
@@ -198,18 +265,22 @@ final class ExactSumAccumulator implements Accumulator {
 
     long getCount(int groupId) {
         Remainder remainder = remainders.findState(groupId);
-        return cells[2 * groupId + 1] + (remainder == null ? 0 : remainder.count);
+        long count = cells[2 * groupId + 1] + (remainder == null ? 0 : remainder.count);
+for (ExactSumAccumulator other : otherScales) {count += other == null ? 0 : other.getCount(groupId);}
+return count;
     }
 
     /** Returns the sum, or null if the group has no value. */
     @Nullable
     Numeric findSum(int groupId) {
         Remainder remainder = remainders.findState(groupId);
-        if (cells[2 * groupId + 1] == 0) {
-            return remainder == null ? null : remainder.sum;
-        }
-        Numeric sum = toNumeric(cells[2 * groupId]);
-        return remainder == null ? sum : sum.add(remainder.sum);
+Numeric sum = addSums(cells[2 * groupId + 1] == 0 ? null : toNumeric(cells[2 * groupId]), remainder == null ? null : remainder.sum);
+for (ExactSumAccumulator other : otherScales) {sum = other == null ? sum : addSums(sum, other.findSum(groupId));}
+return sum;
+}
+
+private static @Nullable Numeric addSums(@Nullable Numeric left, @Nullable Numeric right) {
+return left == null ? right : right == null ? left : left.add(right);
     }
 
     @Override
@@ -225,14 +296,11 @@ final class ExactSumAccumulator implements Accumulator {
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
         remainingMagnitude = 0;
         long[] counts = ((LongVector) states[1]).values();
-        long[] sums = states[0] instanceof LongVector longs && acceptScale(longs, rowCount) ? longs.values() : null;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (counts[rowIndex] > 0 && sums != null) {
-                addLong(groupIds[rowIndex], sums[rowIndex], counts[rowIndex], true);
-            } else if (counts[rowIndex] > 0) {
-                addToRemainder(groupIds[rowIndex], Numeric.read(states[0], rowIndex), counts[rowIndex]);
-            }
-        }
+if (!(states[0] instanceof LongVector sums) || !acceptScale(sums, rowCount)) {
+addMixedValues(groupIds, states[0], counts, rowCount);
+return;
+}
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { if (counts[rowIndex] > 0) {addLong(groupIds[rowIndex], sums.values()[rowIndex], counts[rowIndex], true);} }
     }
 
     @Override
@@ -240,18 +308,19 @@ final class ExactSumAccumulator implements Accumulator {
         if (!isAverage) {
             return readSums(firstGroupId, count, resultType);
         }
-        @Nullable Object[] averages = new Object[count];
-        for (int index = 0; index < count; index++) {
-            Numeric sum = findSum(firstGroupId + index);
-            averages[index] = sum == null ? null : sum.divide(Numeric.of(getCount(firstGroupId + index)));
-        }
-        return Values.createVector(resultType, averages, count);
+QuotientBuilder averages = new QuotientBuilder(count);
+for (int groupId = firstGroupId; groupId < firstGroupId + count; groupId++) {
+if (!hasOnlyLongSums() || !averages.tryAppendQuotient(cells[2 * groupId], scale, cells[2 * groupId + 1], 0)) {
+Numeric sum = findSum(groupId);
+averages.appendValue(sum == null ? null : sum.divide(Numeric.of(getCount(groupId))));
+}}
+return averages.build();
     }
 
     private ColumnVector readSums(int firstGroupId, int count, DataType type) {
         long[] sums = new long[count];
         boolean[] nulls = null;
-        boolean fitsLongs = remainders.isEmpty();
+        boolean fitsLongs = hasOnlyLongSums();
         for (int index = 0; index < count && fitsLongs; index++) {
             int offset = 2 * (firstGroupId + index);
             sums[index] = cells[offset];
@@ -281,6 +350,8 @@ final class ExactSumAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        return (long) cells.length * Long.BYTES + remainders.getRetainedBytes();
+        long byteCount = (long) cells.length * Long.BYTES + remainders.getRetainedBytes();
+for (ExactSumAccumulator other : otherScales) {byteCount += other == null ? 0 : other.getRetainedBytes();}
+return byteCount;
     }
 }

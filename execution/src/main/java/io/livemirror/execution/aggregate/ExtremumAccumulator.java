@@ -21,7 +21,6 @@ final class ExtremumAccumulator implements Accumulator {
     private static final int VECTOR_OVERHEAD_BYTES = 112;
 
     private final DataType type;
-    private final boolean isOrderedByBytes;
     /** XOR with all ones reverses the order, so that one loop computes the maximum or the minimum. */
     private final long orderMask;
 
@@ -34,7 +33,6 @@ final class ExtremumAccumulator implements Accumulator {
     ExtremumAccumulator(DataType type, boolean isMaximum) {
         this.type = type;
         orderMask = isMaximum ? 0 : -1;
-        isOrderedByBytes = type.kind() != TypeKind.NUMERIC && ValueOrder.isIdentity(type);
     }
 
     @Override
@@ -66,11 +64,10 @@ final class ExtremumAccumulator implements Accumulator {
         }
         ColumnVector vector = arguments[0];
         // PostgreSQL keeps the last of equal values, which matters if they can differ, as 1.0 and 1.00 do.
-        int minimumOrder = isOrderedByBytes ? 1 : 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             ColumnVector current = others.findState(groupIds[rowIndex]);
             if (!vector.isNull(rowIndex)
-                    && (current == null || compareExtremes(vector, rowIndex, current) >= minimumOrder)) {
+                    && (current == null || compareExtremes(vector, rowIndex, current) >= 0)) {
                 replaceOther(groupIds[rowIndex], vector, rowIndex);
             }
         }
@@ -184,9 +181,7 @@ final class ExtremumAccumulator implements Accumulator {
 
     /** Returns a positive number if a row is more extreme than {@code current}, and 0 if they are equal. */
     private int compareExtremes(ColumnVector vector, int rowIndex, ColumnVector current) {
-        int order = isOrderedByBytes
-                ? KeyComparisons.compareValues(vector, rowIndex, current, 0)
-                : ValueOrder.compare(type, vector, rowIndex, current, 0);
+        int order = ValueOrder.compare(type, vector, rowIndex, current, 0);
         return orderMask == 0 ? order : -order;
     }
 

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the distinct combinations of key values from 0, in order of first appearance. While the product of the keys'
+ * Numbers the distinct combinations of key values from 0. While the product of the keys'
  * ranges is small, a combination's position in that product indexes an array directly. Otherwise it is hashed.
  */
 final class GroupTable {
@@ -27,7 +27,7 @@ final class GroupTable {
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
     private final KeyColumn[] columns;
-    private final int expectedGroupCount;
+    private int expectedGroupCount;
     private int groupCount;
     /** The range of each key in the direct index, or null while the table hashes. */
     private KeyRange @Nullable [] ranges;
@@ -39,6 +39,7 @@ final class GroupTable {
     private static final class Workspace {
         int[][] codes = {};
         long[] hashes = {};
+int[] newRows = {};
         /** Keeps the compiler from removing the loads that only fill the cache. */
         @SuppressWarnings("UnusedVariable")
         long prefetchedBits;
@@ -46,6 +47,7 @@ final class GroupTable {
         void reserve(int columnCount, int rowCount) {
             if (codes.length < columnCount || hashes.length < rowCount) {
                 hashes = GroupArrays.ensureLength(hashes, rowCount);
+newRows = new int[hashes.length];
                 codes = new int[Math.max(codes.length, columnCount)][hashes.length];
             }
         }
@@ -54,12 +56,21 @@ final class GroupTable {
     GroupTable(List<DataType> types, int expectedGroupCount) {
         this.expectedGroupCount = expectedGroupCount;
         columns = new KeyColumn[types.size()];
-        Arrays.setAll(columns, index -> new KeyColumn(types.get(index), expectedGroupCount, types.size() == 1));
+        Arrays.setAll(columns, index -> new KeyColumn(types.get(index)));
     }
 
     int getGroupCount() {
         return groupCount;
     }
+
+/** Removes all groups, and expects about as many again. */
+void clear() {
+expectedGroupCount = groupCount;
+groupCount = 0;
+ranges = null;
+Arrays.fill(hashSlots, 0);
+for (KeyColumn column : columns) {column.clear();}
+}
 
     /** Stores the group id of each row in {@code groupIds}, and creates the groups that are new. */
     void assignGroups(ColumnVector[] keys, int rowCount, int[] groupIds) {
@@ -72,11 +83,11 @@ final class GroupTable {
         for (int index = 0; index < columns.length; index++) {
             inputs[index] = columns[index].convertValues(keys[index], rowCount, workspace.codes[index]);
         }
-        if (ranges != null || groupCount == 0 || (groupCount + rowCount) * 2L > hashSlots.length) {
+        if (ranges != null || (groupCount + rowCount) * 2L > hashSlots.length) {
             chooseIndex(inputs, rowCount);
         }
         if (ranges != null) {
-            lookUpDirectly(ranges, inputs, rowCount, groupIds);
+            lookUpDirectly(ranges, inputs, rowCount, groupIds, workspace.newRows);
         } else {
             lookUpByHash(inputs, rowCount, groupIds, workspace);
         }
@@ -143,7 +154,7 @@ final class GroupTable {
         }
         // An existing direct index is kept for longer, so that the table does not alternate between the two.
         long slotsPerGroup = ranges == null ? DIRECT_SLOTS_PER_GROUP : 3 * DIRECT_SLOTS_PER_GROUP;
-        if (slotCount <= Math.clamp(slotsPerGroup * groupCount, MIN_DIRECT_LIMIT, MAX_DIRECT_LIMIT)) {
+        if (slotCount <= Math.clamp(slotsPerGroup * Math.max(groupCount, expectedGroupCount), MIN_DIRECT_LIMIT, MAX_DIRECT_LIMIT)) {
             buildDirectIndex(required, (int) slotCount);
         } else {
             buildHashTable(Math.max(expectedGroupCount, groupCount + rowCount));
@@ -167,17 +178,26 @@ final class GroupTable {
         }
     }
 
-    private void lookUpDirectly(KeyRange[] keyRanges, Input[] inputs, int rowCount, int[] groupIds) {
+    private void lookUpDirectly(KeyRange[] keyRanges, Input[] inputs, int rowCount, int[] groupIds, int[] newRows) {
         for (int index = 0; index < columns.length; index++) {
             // A radix of 0 discards what the array held before the first column.
             int radix = index == 0 ? 0 : keyRanges[index].countKeys() + 1;
             appendDigits(inputs[index], (int) keyRanges[index].minimum() - 1, radix, rowCount, groupIds);
         }
         int rowIndex = replacePositions(directSlots, groupIds, 0, rowCount);
-        while (rowIndex < rowCount) {
-            directSlots[groupIds[rowIndex]] = addGroup(inputs, rowIndex) + 1;
-            rowIndex = replacePositions(directSlots, groupIds, rowIndex, rowCount);
-        }
+int[] slots = directSlots;
+int newCount = 0;
+// This loop has no branch on whether a group is new, which would often be mispredicted.
+for (; rowIndex < rowCount; rowIndex++) {
+int slot = slots[groupIds[rowIndex]];
+int newMask = (slot - 1) >> (Integer.SIZE - 1);
+newRows[newCount] = rowIndex;
+newCount -= newMask;
+slot |= (groupCount + newCount) & newMask;
+slots[groupIds[rowIndex]] = slot;
+groupIds[rowIndex] = slot - 1;
+}
+addGroups(inputs, newRows, newCount);
     }
 
     /** Appends each row's {@code key - origin}, or 0 for null, to its position as a digit in {@code radix}. */
@@ -258,6 +278,43 @@ final class GroupTable {
             }
             workspace.prefetchedBits |= bits;
         }
+addGroups(inputs, workspace.newRows, assignByHashAlone(hashes, rowCount, groupIds, workspace.newRows));
+for (int index = 0; index < columns.length; index++) {
+if (!columns[index].matchesGroups(groupIds, inputs[index], rowCount)) {
+assignByKey(inputs, hashes, rowCount, groupIds);
+return;
+}}
+}
+
+/** Assumes that equal hashes have equal keys, so that keys are compared a column at a time. Returns the number of new groups. */
+private int assignByHashAlone(long[] hashes, int rowCount, int[] groupIds, int[] newRows) {
+long[] slots = hashSlots;
+int mask = slots.length - 1;
+int firstGroupId = groupCount;
+int newCount = 0;
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+long tag = hashes[rowIndex] << Integer.SIZE;
+int slotIndex = (int) hashes[rowIndex] & mask;
+long slot = slots[slotIndex];
+// The product is 0 for an empty slot and for one with this hash, so both take the same branch.
+while (((slot ^ tag) >>> Integer.SIZE) * (int) slot != 0) {
+slotIndex = (slotIndex + 1) & mask;
+slot = slots[slotIndex];
+}
+int newMask = ((int) slot - 1) >> (Integer.SIZE - 1);
+newRows[newCount] = rowIndex;
+newCount -= newMask;
+int groupNumber = (int) slot | ((firstGroupId + newCount) & newMask);
+slots[slotIndex] = tag | groupNumber;
+groupIds[rowIndex] = groupNumber - 1;
+}
+return newCount;
+}
+
+/** Repeats the lookup of a batch in which different keys have the same hash. */
+private void assignByKey(Input[] inputs, long[] hashes, int rowCount, int[] groupIds) {
+long[] slots = hashSlots;
+int mask = slots.length - 1;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int hash = (int) hashes[rowIndex];
             int slotIndex = hash & mask;
@@ -268,7 +325,8 @@ final class GroupTable {
                 slot = slots[slotIndex];
             }
             if (slot == 0) {
-                slot = (long) hash << Integer.SIZE | (addGroup(inputs, rowIndex) + 1);
+                addGroups(inputs, new int[] {rowIndex}, 1);
+slot = (long) hash << Integer.SIZE | groupCount;
                 slots[slotIndex] = slot;
             }
             groupIds[rowIndex] = (int) slot - 1;
@@ -287,10 +345,8 @@ final class GroupTable {
         return true;
     }
 
-    private int addGroup(Input[] inputs, int rowIndex) {
-        for (int index = 0; index < columns.length; index++) {
-            columns[index].addGroup(groupCount, inputs[index], rowIndex);
-        }
-        return groupCount++;
+private void addGroups(Input[] inputs, int[] rowIndexes, int count) {
+for (int index = 0; count > 0 && index < columns.length; index++) {columns[index].addGroups(groupCount, inputs[index], rowIndexes, count);}
+groupCount += count;
     }
 }

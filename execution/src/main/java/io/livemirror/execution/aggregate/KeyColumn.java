@@ -1,5 +1,7 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
@@ -19,16 +21,15 @@ import org.jspecify.annotations.Nullable;
  * fixed-width value to its sort key, and a byte string to its number among the distinct strings.
  */
 final class KeyColumn {
-    private static final int MAX_CACHED_NUMERIC_COUNT = 1 << 12;
 
     private final DataType type;
     private final @Nullable StringInterner interner;
     /** Each group's first value, if equal values can differ, as 1.0 and 1.00 do. */
     private final @Nullable VectorBuilder representatives;
 
-    private @Nullable Long2LongHashMap numericCodes;
-    private int numericScale;
-    private long[] groupKeys;
+/** The number of strings that the interner held before it was last cleared. */
+private int expectedStringCount;
+private long[] groupKeys = {};
     private boolean @Nullable [] groupNulls;
 
     /** The keys of one batch. Strings have {@code codes}, in which null is -1; other types have {@code longs}. */
@@ -42,12 +43,11 @@ final class KeyColumn {
         }
     }
 
-    KeyColumn(DataType type, int expectedGroupCount, boolean isOnlyKey) {
-        groupKeys = new long[expectedGroupCount];
+    KeyColumn(DataType type) {
         this.type = ValueOrder.getEqualityType(type);
         interner = type.getPhysicalType() == PhysicalType.LONG
                 ? null
-                : new StringInterner(isOnlyKey ? expectedGroupCount : 0);
+                : new StringInterner(0);
         representatives = ValueOrder.isIdentity(this.type) ? null : new VectorBuilder(type);
     }
 
@@ -57,37 +57,29 @@ final class KeyColumn {
             LongVector keys = (LongVector) ValueOrder.toKeyVector(type, vector, rowCount);
             return new Input(vector, keys.values(), keys.nulls(), codeBuffer);
         }
-        if (vector instanceof LongVector numerics) {
-            internNumerics(interner, numerics, rowCount, codeBuffer);
-        } else {
-            interner.internRows(ValueOrder.toKeyVector(type, vector, rowCount), rowCount, codeBuffer);
-        }
-        return new Input(vector, null, null, codeBuffer);
-    }
+StringInterner strings = interner;
+if (type.kind() == TypeKind.NUMERIC) {
+LongVector keys = NumericVectors.toEqualityKeys(vector, rowCount, key -> strings.internValue(key, 0, key.length));
+return new Input(vector, keys.values(), keys.nulls(), codeBuffer);
+}
+strings.internRows(ValueOrder.toKeyVector(type, vector, rowCount), rowCount, codeBuffer);
+return new Input(vector, null, null, codeBuffer);
+}
 
-    /** Encoding a numeric's key is slow, and results such as {@code extract(year FROM ...)} repeat, so they are cached. */
-    private void internNumerics(StringInterner strings, LongVector vector, int rowCount, int[] codes) {
-        if (numericCodes == null || numericScale != vector.scale() || numericCodes.size() > MAX_CACHED_NUMERIC_COUNT) {
-            numericCodes = new Long2LongHashMap(StringInterner.NULL_CODE);
-            numericScale = vector.scale();
-        }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long value = vector.values()[rowIndex];
-            long code = vector.isNull(rowIndex) ? StringInterner.NULL_CODE : numericCodes.get(value);
-            if (code == StringInterner.NULL_CODE && !vector.isNull(rowIndex)) {
-                byte[] key = ValueOrder.toKeyBytes(type, Numeric.ofUnscaled(value, numericScale));
-                code = strings.internValue(key, 0, key.length);
-                numericCodes.put(value, code);
-            }
-            codes[rowIndex] = (int) code;
-        }
-    }
+void clear() {
+groupNulls = null;
+if (interner != null) {
+expectedStringCount = interner.getSize();
+interner.clear();
+}
+if (representatives != null) {representatives.clear();}
+}
 
     /** Returns bounds of the keys of a batch, including those that its null rows happen to hold. */
     KeyRange findRange(Input input, int rowCount) {
         long[] longs = input.longs;
-        if (interner != null || longs == null) {
-            return new KeyRange(StringInterner.NULL_CODE, interner == null ? 0 : interner.getSize() - 1L);
+        if (longs == null) {
+            return new KeyRange(StringInterner.NULL_CODE, interner == null ? 0 : Math.max(expectedStringCount, interner.getSize()) - 1L);
         }
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
@@ -111,19 +103,28 @@ final class KeyColumn {
         return new KeyRange(minimum, maximum);
     }
 
-    void addGroup(int groupId, Input input, int rowIndex) {
-        if (groupId == groupKeys.length) {
-            groupKeys = GroupArrays.ensureLength(groupKeys, groupId + 1L);
-        }
-        groupKeys[groupId] = input.getKey(rowIndex);
-        if (groupNulls != null || input.isNull(rowIndex)) {
-            groupNulls = GroupArrays.ensureLength(groupNulls == null ? new boolean[0] : groupNulls, groupKeys.length);
-            groupNulls[groupId] = input.isNull(rowIndex);
-        }
-        if (representatives != null) {
-            representatives.appendValue(input.original, rowIndex);
-        }
-    }
+/** Appends the keys of the first {@code count} of {@code rowIndexes} as those of the groups from {@code firstGroupId}. */
+void addGroups(int firstGroupId, Input input, int[] rowIndexes, int count) {
+groupKeys = GroupArrays.ensureLength(groupKeys, (long) firstGroupId + count);
+long[] keys = groupKeys;
+for (int index = 0; index < count; index++) { keys[firstGroupId + index] = input.getKey(rowIndexes[index]); }
+if (groupNulls != null || input.nulls != null) {
+groupNulls = GroupArrays.ensureLength(groupNulls == null ? new boolean[0] : groupNulls, keys.length);
+for (int index = 0; index < count; index++) { groupNulls[firstGroupId + index] = input.isNull(rowIndexes[index]); }
+}
+if (representatives != null) { representatives.appendSelected(input.original, rowIndexes, 0, count); }
+}
+
+/** Returns whether each row has the key of its group. */
+boolean matchesGroups(int[] groupIds, Input input, int rowCount) {
+long[] keys = groupKeys;
+long differences = 0;
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { differences |= keys[groupIds[rowIndex]] ^ input.getKey(rowIndex); }
+for (int rowIndex = 0; (groupNulls != null || input.nulls != null) && rowIndex < rowCount; rowIndex++) {
+differences |= isGroupNull(groupIds[rowIndex]) == input.isNull(rowIndex) ? 0 : 1;
+}
+return differences == 0;
+}
 
     long getGroupKey(int groupId) {
         return groupKeys[groupId];

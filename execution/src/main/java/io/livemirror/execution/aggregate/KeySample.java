@@ -39,7 +39,9 @@ final class KeySample {
         return hash >>> (Long.SIZE - rateBitCount) == 0;
     }
 
-    synchronized double estimateRepeatedFraction() {
-        return 1 - (double) ((long) sampledHashes.size() << rateBitCount) / Math.max(1, rowCount);
+synchronized long estimateDistinctCount() {return (long) sampledHashes.size() << rateBitCount;}
+
+synchronized double estimateRepeatedFraction() {
+return rowCount == 0 ? 0 : 1 - (double) estimateDistinctCount() / rowCount;
     }
 }

@@ -1,5 +1,7 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.sort.RadixSorter;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
@@ -23,7 +25,7 @@ final class SortedValues {
     SortedValues(DataType type, ColumnVector vector, long @Nullable [] weights, int rowCount) {
         this.type = type;
         this.vector = vector;
-        int[] rowIndexes = IntStream.range(0, rowCount)
+        int[] rowIndexes = vector.nulls() == null ? Vectors.createRange(0, rowCount) : IntStream.range(0, rowCount)
                 .filter(rowIndex -> !vector.isNull(rowIndex))
                 .toArray();
         runRows = new int[rowIndexes.length];
@@ -38,19 +40,17 @@ final class SortedValues {
         }
     }
 
-    private int[] rankLongs(LongVector longs, int[] rowIndexes) {
-        long[] keys = new long[rowIndexes.length];
-        Arrays.setAll(keys, index -> ValueOrder.toKeyLong(type, longs.values()[rowIndexes[index]]));
-        long[] distinctKeys = keys.clone();
-        Arrays.sort(distinctKeys);
-        for (long key : distinctKeys) {
-            if (runCount == 0 || key != distinctKeys[runCount - 1]) {
-                distinctKeys[runCount++] = key;
-            }
-        }
-        int[] runIndexes = new int[keys.length];
-        Arrays.setAll(runIndexes, index -> Arrays.binarySearch(distinctKeys, 0, runCount, keys[index]));
-        return runIndexes;
+/** Sorts {@code rowIndexes} by value. */
+private int[] rankLongs(LongVector longs, int[] rowIndexes) {
+long[] keys = new long[rowIndexes.length];
+for (int index = 0; index < keys.length; index++) { keys[index] = ValueOrder.toKeyLong(type, longs.values()[rowIndexes[index]]) ^ Long.MIN_VALUE; }
+new RadixSorter(keys, rowIndexes).sortRange(0, keys.length);
+int[] runIndexes = new int[keys.length];
+for (int index = 0; index < keys.length; index++) {
+runCount += index == 0 || keys[index - 1] != keys[index] ? 1 : 0;
+runIndexes[index] = runCount - 1;
+}
+return runIndexes;
     }
 
     /** Sorts {@code rowIndexes} by value. */

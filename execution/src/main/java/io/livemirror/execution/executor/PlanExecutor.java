@@ -1,5 +1,6 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
@@ -250,23 +251,22 @@ public final class PlanExecutor {
         List<ColumnFilter> filters = ColumnFilter.remapColumns(
                 run.filters(), column -> column < groupColumns.size() ? groupColumns.get(column) : -1);
         GroupLimit limit = findGroupLimit(aggregate);
+SinkPool sinks = new SinkPool(limit == null ? run.sinks() : StreamingSink.mapBatches(run.sinks(), limit::countOutput));
         MorselSource result = null;
         // Cached partial results ignore the runtime filters, but cost far less than a filtered scan.
         if (!run.scope().sources().isEmpty() && run.scope().references().isEmpty()) {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
         }
         if (result == null) {
-            BlockingOperator operator = Aggregations.create(aggregate, run.context());
+            BlockingOperator operator = Aggregations.create(aggregate, run.context(), sinks);
             run.getInput(aggregate.input())
                     .produceRows(
                             filters,
                             limit == null ? operator::createSink : () -> limit.sampleInput(operator.createSink()));
             result = operator.finishInput();
         }
-        run.context()
-                .runPipeline(
-                        result,
-                        limit == null ? run.sinks() : StreamingSink.mapBatches(run.sinks(), limit::countOutput));
+run.context().runPipeline(result, sinks);
+sinks.finishSinks(run.context());
     }
 
     private @Nullable GroupLimit findGroupLimit(Aggregate aggregate) {

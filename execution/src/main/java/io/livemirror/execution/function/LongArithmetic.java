@@ -16,7 +16,7 @@ public final class LongArithmetic {
     private LongArithmetic() {}
 
     /** Returns the number of bits, without the sign, that holds each of the first {@code count} values. */
-    static int measureBits(long[] values, int count) {
+    public static int measureBits(long[] values, int count) {
         long magnitudes = 0;
         for (int index = 0; index < count; index++) {
             magnitudes |= values[index] ^ (values[index] >> 63);

@@ -1,5 +1,9 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.type.NumericVectors;
+import io.livemirror.core.vector.KeyHashes;
+import java.util.Arrays;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.ValueOrder;
@@ -32,6 +36,21 @@ public record KeyColumns(List<Integer> columns, List<DataType> keyTypes) {
                     ValueOrder.toKeyVector(keyTypes.get(index), batch.columns()[columns.get(index)], batch.rowCount());
         }
         return keys;
+    }
+
+    /** Returns a hash of each row's keys. It differs from that of {@link #computeKeys}, whose keys also keep the order. */
+    public long[] computeHashes(Batch batch) {
+        ColumnVector[] keys = new ColumnVector[columns.size()];
+        for (int index = 0; index < keys.length; index++) {
+            DataType type = ValueOrder.getEqualityType(keyTypes.get(index));
+            ColumnVector vector = batch.columns()[columns.get(index)];
+            keys[index] = type.kind() == TypeKind.NUMERIC && type.getPhysicalType() == PhysicalType.BYTES
+                    ? NumericVectors.toEqualityKeys(vector, batch.rowCount(), Arrays::hashCode)
+                    : ValueOrder.toKeyVector(type, vector, batch.rowCount());
+        }
+        long[] hashes = new long[batch.rowCount()];
+        KeyHashes.hashRows(keys, hashes.length, hashes);
+        return hashes;
     }
 
     /** Returns a copy of one row of {@code keys}, for {@link KeyComparisons#areRowsEqual} at row 0. */

@@ -18,6 +18,7 @@ public final class Optimizer {
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
         plan = new InequalityDecorrelator(allocator).decorrelatePlan(plan, outputs);
         plan = ExpressionSimplifier.simplifyAggregates(ColumnPruner.prunePlan(plan, outputs));
+        plan = new GroupingSetRewriter(allocator).rewritePlan(plan);
         plan = new DistinctAggregateRewriter(allocator).rewritePlan(plan);
         plan = new OrderedSetRewriter(allocator).rewritePlan(plan);
         CardinalityEstimator estimator = new CardinalityEstimator();

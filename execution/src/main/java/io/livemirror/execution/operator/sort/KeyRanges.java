@@ -23,27 +23,25 @@ final class KeyRanges {
     private static final int SAMPLES_PER_RANGE = 8;
 
     private final SortOrder order;
-    private final List<MemoryRun> runs;
-    private final int keyCount;
+    private final List<IndexedRun> runs;
     private final OperatorContext context;
     private final List<Key> splitters = new ArrayList<>();
 
     private record Key(ColumnVector[] vectors, int row) {}
 
     /** Rows that are equal in the first {@code keyCount} keys are in one range. */
-    KeyRanges(SortOrder order, List<MemoryRun> runs, int keyCount, OperatorContext context) {
+    KeyRanges(SortOrder order, List<IndexedRun> runs, int keyCount, OperatorContext context) {
         this.order = order;
         this.runs = runs;
-        this.keyCount = keyCount;
         this.context = context;
         List<Key> samples = new ArrayList<>();
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-            MemoryRun run = runs.get(runIndex);
-            ColumnVector[] keys = getKeys(run);
+            MemoryRun run = runs.get(runIndex).run();
+            ColumnVector[] keys = Arrays.copyOf(runs.get(runIndex).indexKeys(), keyCount);
             long step = Math.ceilDiv(TARGET_RANGE_BYTES / SAMPLES_PER_RANGE, run.bytesPerRow());
             // Staggering the runs' samples keeps those of similar runs from clustering.
             for (long index = step * runIndex / runs.size(); index < run.end(); index += step) {
-                samples.add(new Key(keys, run.sortedRows()[(int) index]));
+                samples.add(new Key(keys, (int) index / IndexedRun.INDEX_STEP));
             }
         }
         samples.sort((left, right) -> order.compareRows(left.vectors, left.row, right.vectors, right.row, 0));
@@ -61,8 +59,8 @@ final class KeyRanges {
         List<MemoryRun> slices = new ArrayList<>();
         long rowCount = 0;
         long byteCount = 0;
-        for (MemoryRun run : runs) {
-            MemoryRun slice = run.sliceRun(findRangeStart(run, rangeIndex), findRangeStart(run, rangeIndex + 1));
+        for (IndexedRun run : runs) {
+            MemoryRun slice = run.run().sliceRun(findRangeStart(run, rangeIndex), findRangeStart(run, rangeIndex + 1));
             if (slice.getRowCount() > 0) {
                 slices.add(slice);
                 rowCount += slice.getRowCount();
@@ -75,25 +73,17 @@ final class KeyRanges {
         }
         BatchBuilder rows = new BatchBuilder(order.getExtendedTypes(), (int) rowCount);
         slices.forEach(
-                slice -> rows.appendSelected(slice.rows(), slice.sortedRows(), slice.start(), slice.getRowCount()));
+                slice -> rows.appendAll(slice.reader().readRows(slice.start(), slice.end())));
         SortedRun sorted = MemoryRun.sortBatch(order, rows.build(), SortOperator.NO_LIMIT, context)
                 .toBatches();
         return sink -> sorted.readBatches(sink, context);
     }
 
-    private int findRangeStart(MemoryRun run, int rangeIndex) {
+    private int findRangeStart(IndexedRun run, int rangeIndex) {
         if (rangeIndex == 0 || rangeIndex == getRangeCount()) {
-            return rangeIndex == 0 ? 0 : run.end();
+            return rangeIndex == 0 ? 0 : run.run().end();
         }
         Key splitter = splitters.get(rangeIndex - 1);
-        ColumnVector[] keys = getKeys(run);
-        return RowSearch.findFirst(
-                0,
-                run.end(),
-                index -> order.compareRows(keys, run.sortedRows()[index], splitter.vectors, splitter.row, 0) >= 0);
-    }
-
-    private ColumnVector[] getKeys(MemoryRun run) {
-        return Arrays.copyOf(order.getKeyVectors(run.rows()), keyCount);
+return run.findRow(order, splitter.vectors, splitter.row);
     }
 }

@@ -1,20 +1,26 @@
 package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchCodec;
-import io.livemirror.execution.operator.OperatorContext;
 import java.util.Arrays;
+import io.livemirror.execution.operator.OperatorContext;
+/** The extended rows from {@code start} to before {@code end} of a sorted run, on the heap or in native memory. */
+record MemoryRun(RowReader reader, int start, int end, long bytesPerRow) {
+    @FunctionalInterface
+    interface RowReader {
+        Batch readRows(int start, int end);
+    }
 
-/** A sorted run in memory: the extended {@code rows} at {@code sortedRows} from {@code start} to before {@code end}. */
-record MemoryRun(Batch rows, int[] sortedRows, int start, int end, long bytesPerRow) {
-    /** Sorts a batch from a {@link BatchBuilder}, and keeps at most {@code rowLimit} rows. */
+    /** Sorts a batch from a {@link BatchBuilder}, and keeps at most {@code rowLimit} rows. The run shares its arrays. */
     static MemoryRun sortBatch(SortOrder order, Batch rows, long rowLimit, OperatorContext context) {
+        return ofPermutation(rows, RowSorter.sortRows(order, rows, context), rowLimit);
+    }
+
+    static MemoryRun ofPermutation(Batch rows, int[] sortedRows, long rowLimit) {
         return new MemoryRun(
-                rows,
-                RowSorter.sortRows(order, rows, context),
+                (start, end) -> rows.select(Arrays.copyOfRange(sortedRows, start, end), end - start),
                 0,
                 (int) Math.min(rowLimit, rows.rowCount()),
-                Math.ceilDiv(BatchCodec.measureBatch(rows), rows.rowCount()));
+                1 + rows.measureBytes() / Math.max(1, rows.rowCount()));
     }
 
     int getRowCount() {
@@ -22,15 +28,14 @@ record MemoryRun(Batch rows, int[] sortedRows, int start, int end, long bytesPer
     }
 
     MemoryRun sliceRun(int sliceStart, int sliceEnd) {
-        return new MemoryRun(rows, sortedRows, sliceStart, sliceEnd, bytesPerRow);
+        return new MemoryRun(reader, sliceStart, sliceEnd, bytesPerRow);
     }
 
     SortedRun toBatches() {
-        int batchRowCount = Math.clamp(SortedRun.BATCH_BYTES / bytesPerRow, 1, SortedRun.BATCH_ROW_COUNT);
+        int batchRowCount = Math.clamp(SortedRun.BATCH_BYTES / bytesPerRow, 1, Batch.TARGET_ROW_COUNT);
         return new SortedRun(Math.ceilDiv(getRowCount(), batchRowCount), batchIndex -> {
             int batchStart = start + batchIndex * batchRowCount;
-            int batchEnd = Math.min(batchStart + batchRowCount, end);
-            return rows.select(Arrays.copyOfRange(sortedRows, batchStart, batchEnd), batchEnd - batchStart);
+            return reader.readRows(batchStart, Math.min(batchStart + batchRowCount, end));
         });
     }
 }

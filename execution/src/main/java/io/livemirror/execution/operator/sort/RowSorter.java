@@ -19,29 +19,26 @@ final class RowSorter {
     /** The bytes per row that a sort needs beside the rows. */
     static final int WORKING_BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
 
-    private static final int MAX_INSERTION_SORT_ROWS = 64;
     private static final VarHandle BIG_ENDIAN_LONG =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int PREFIX_BYTES = 7;
     private static final int MAX_PREFIX_OFFSET = 10 * PREFIX_BYTES;
-    private static final int MIN_YIELDING_ROWS = 4096;
+    private static final int MIN_YIELDING_ROWS = 256;
 
     private final SortOrder order;
     private final ColumnVector[] keys;
     private final OperatorContext context;
     private final int[] rows;
-    private final int[] rowBuffer;
     private final long[] prefixes;
-    private final long[] prefixBuffer;
+private final RadixSorter prefixSorter;
 
     private RowSorter(SortOrder order, Batch extended, OperatorContext context) {
         this.order = order;
         this.context = context;
         keys = order.getKeyVectors(extended);
         rows = Vectors.createRange(0, extended.rowCount());
-        rowBuffer = new int[rows.length];
         prefixes = new long[rows.length];
-        prefixBuffer = new long[rows.length];
+        prefixSorter = new RadixSorter(prefixes, rows);
     }
 
     /** Returns the row indexes of a batch from a {@link BatchBuilder} in sorted order. */
@@ -84,12 +81,9 @@ final class RowSorter {
                             ? longs.values()[rows[index]] ^ Long.MIN_VALUE
                             : readPrefix((BytesVector) key, rows[index], byteOffset));
         }
-        if (end - start <= MAX_INSERTION_SORT_ROWS) {
-            sortPrefixesByInsertion(start, end);
-        } else {
-            context.yieldToScheduler();
-            sortPrefixes(start, end);
-        }
+if (end - start >= MIN_YIELDING_ROWS) {context.yieldToScheduler();}
+prefixSorter.sortRange(start, end);
+if (key instanceof LongVector && keyIndex == keys.length - 1) {return;}
         for (int runStart = start, runEnd; runStart < end; runStart = runEnd) {
             long prefix = prefixes[runStart];
             runEnd = runStart + 1;
@@ -118,43 +112,10 @@ final class RowSorter {
         return prefix;
     }
 
-    /** Sorts by unsigned prefix, least significant digit first, and skips the bits in which all prefixes agree. */
-    private void sortPrefixes(int start, int end) {
-        long differingBits = 0;
-        for (int index = start; index < end; index++) {
-            differingBits |= prefixes[index] ^ prefixes[start];
-        }
-        int digitBits = end - start < MIN_YIELDING_ROWS ? 8 : 11;
-        int digitMask = (1 << digitBits) - 1;
-        int[] offsets = new int[digitMask + 1];
-        while (differingBits != 0) {
-            int shift = Long.numberOfTrailingZeros(differingBits);
-            differingBits &= ~((long) digitMask << shift);
-            Arrays.fill(offsets, 0);
-            for (int index = start; index < end; index++) {
-                offsets[(int) (prefixes[index] >>> shift) & digitMask]++;
-            }
-            for (int digit = 0, offset = start; digit <= digitMask; digit++) {
-                int count = offsets[digit];
-                offsets[digit] = offset;
-                offset += count;
-            }
-            for (int index = start; index < end; index++) {
-                int target = offsets[(int) (prefixes[index] >>> shift) & digitMask]++;
-                prefixBuffer[target] = prefixes[index];
-                rowBuffer[target] = rows[index];
-            }
-            System.arraycopy(prefixBuffer, start, prefixes, start, end - start);
-            System.arraycopy(rowBuffer, start, rows, start, end - start);
-            if (end - start >= MIN_YIELDING_ROWS) {
-                context.yieldToScheduler();
-            }
-        }
-    }
-
     /** Moves the rows whose flag equals {@code leadingFlag} to the front, and returns the index after them. */
     private int partitionRows(int start, int end, boolean[] flags, boolean leadingFlag) {
         int boundary = start;
+int[] rowBuffer = new int[end - start];
         int trailingCount = 0;
         for (int index = start; index < end; index++) {
             int row = rows[index];
@@ -166,21 +127,6 @@ final class RowSorter {
         }
         System.arraycopy(rowBuffer, 0, rows, boundary, trailingCount);
         return boundary;
-    }
-
-    private void sortPrefixesByInsertion(int start, int end) {
-        for (int index = start + 1; index < end; index++) {
-            int row = rows[index];
-            long prefix = prefixes[index];
-            int target = index;
-            while (target > start && Long.compareUnsigned(prefixes[target - 1], prefix) > 0) {
-                prefixes[target] = prefixes[target - 1];
-                rows[target] = rows[target - 1];
-                target--;
-            }
-            prefixes[target] = prefix;
-            rows[target] = row;
-        }
     }
 
     private void sortByComparator(int start, int end, int keyIndex) {

@@ -1,5 +1,8 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.memory.NativeRows;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.Batch;
@@ -29,8 +32,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An external merge sort with an optional row limit. Each thread sorts its own rows into runs, which go to disk when
- * memory is short. One thread merges runs on disk; runs in memory are merged in parallel by {@link KeyRanges}. With a limit, a thread repeatedly cuts its rows down to that many and
+ * An external merge sort with an optional row limit. Each thread sorts its own rows into runs, which go to native memory, or to disk when
+ * that is short. One thread merges runs on disk; runs in memory are merged in parallel by {@link KeyRanges}. With a limit, a thread repeatedly cuts its rows down to that many and
  * rejects later rows that sort after the last one.
  */
 public final class SortOperator {
@@ -42,14 +45,16 @@ public final class SortOperator {
     private static final int MAX_CUT_ROW_LIMIT = 1 << 18;
 
     /** Larger runs miss the cache when they are sorted, and their arrays are slow to grow. */
-    private static final long MAX_RUN_BYTES = 8 << 20;
+    private static final long MAX_RUN_BYTES = 4 << 20;
+/** From this limit on, the threads compute their threshold together. */
+private static final int MIN_POOLED_ROW_LIMIT = 2048;
 
     private final List<DataType> inputTypes;
     private final SortOrder order;
     private final long rowLimit;
     private final OperatorContext context;
     private final @Nullable TopNThreshold threshold;
-    private final List<MemoryRun> memoryRuns = Collections.synchronizedList(new ArrayList<>());
+    private final List<IndexedRun> memoryRuns = Collections.synchronizedList(new ArrayList<>());
     private final List<SortedRun> diskRuns = Collections.synchronizedList(new ArrayList<>());
     private @Nullable SpillFile spillFile;
 
@@ -60,7 +65,7 @@ public final class SortOperator {
         order = new SortOrder(inputTypes, keys);
         boolean hasLongKey =
                 !keys.isEmpty() && inputTypes.get(keys.getFirst().column()).getPhysicalType() == PhysicalType.LONG;
-        threshold = rowLimit != NO_LIMIT && hasLongKey ? new TopNThreshold(keys.getFirst()) : null;
+        threshold = rowLimit != NO_LIMIT && hasLongKey ? new TopNThreshold(keys.getFirst(), rowLimit) : null;
     }
 
     public SortOrder getOrder() {
@@ -129,7 +134,7 @@ public final class SortOperator {
 
     private void mergeAllRuns(Supplier<BatchSink> sinkFactory) {
         List<SortedRun> runs = new ArrayList<>(diskRuns);
-        memoryRuns.forEach(run -> runs.add(run.toBatches()));
+        memoryRuns.forEach(run -> runs.add(run.run().toBatches()));
         while (runs.size() > MAX_MERGED_RUNS) {
             List<SortedRun> group = runs.subList(0, MAX_MERGED_RUNS);
             SortedRun merged = SortedRun.writeRun(
@@ -151,44 +156,94 @@ public final class SortOperator {
     }
 
     private final class SortSink implements BatchSink {
-        private MemoryReservation reservation = context.createReservation();
+        private final MemoryReservation reservation = context.createReservation();
         private BatchBuilder rows = new BatchBuilder(order.getExtendedTypes());
         private ColumnVector @Nullable [] lastKeys;
+private @Nullable ColumnVector lastNumerics;
         private int lastRow;
+private long runBytes;
         private int[] selection = new int[0];
 
         @Override
         public void accept(Batch batch) {
-            Batch extended = order.extendBatch(batch);
+            Batch extended = order.extendBatch(rejectByNumeric(batch));
             if (rowLimit == NO_LIMIT) {
                 rows.appendAll(extended);
             } else {
                 int candidateCount = selectCandidates(extended);
                 rows.appendSelected(extended, selection, 0, candidateCount);
+if (threshold != null && rowLimit >= MIN_POOLED_ROW_LIMIT && rowLimit <= MAX_CUT_ROW_LIMIT) {
+threshold.poolKeys((LongVector) order.getKeyVectors(extended)[0], selection, candidateCount);
+}
                 long surplusCount = rows.getRowCount() - rowLimit;
-                if (surplusCount >= rowLimit
+                if (rowLimit <= MAX_CUT_ROW_LIMIT && surplusCount >= rowLimit
                         && (surplusCount >= MIN_ROWS_BETWEEN_CUTS
                                 || rows.getRetainedBytes() >= SplittingSink.TARGET_BATCH_BYTES)) {
                     cutRows();
                 }
             }
+runBytes += rowLimit > MAX_CUT_ROW_LIMIT ? extended.measureBytes() : 0;
             long byteCount = rows.getRetainedBytes() + (long) RowSorter.WORKING_BYTES_PER_ROW * rows.getRowCount();
             if (byteCount > RowBuffer.UNRESERVED_BYTES && !reservation.tryResize(byteCount)) {
-                SortedRun run = takeRun().toBatches();
-                diskRuns.add(SortedRun.writeRun(getSpillFile(), sink -> run.readBatches(sink, context)));
-                reservation.close();
-            } else if (byteCount > MAX_RUN_BYTES && rowLimit > MAX_CUT_ROW_LIMIT) {
-                memoryRuns.add(takeRun());
-                reservation = context.createReservation();
-            }
+storeRun();
+rows = new BatchBuilder(order.getExtendedTypes());
+reservation.close();
+} else if (rowLimit > MAX_CUT_ROW_LIMIT && runBytes > MAX_RUN_BYTES) {
+storeRun();
+rows.clear();
+}
         }
 
         @Override
         public void finish() {
-            if (rows.getRowCount() > 0) {
-                memoryRuns.add(takeRun());
-            }
-        }
+if (rows.getRowCount() > 0 && rows.getRetainedBytes() <= RowBuffer.UNRESERVED_BYTES) {
+Batch batch = rows.build();
+int[] sortedRows = RowSorter.sortRows(order, batch, context);
+memoryRuns.add(new IndexedRun(MemoryRun.ofPermutation(batch, sortedRows, rowLimit), order.getKeyVectors(IndexedRun.selectIndexRows(batch, sortedRows))));
+} else { storeRun(); }
+rows = new BatchBuilder(order.getExtendedTypes());
+reservation.close();
+}
+
+/** Sorts the rows into native memory or, if that is short, to disk. */
+private void storeRun() {
+runBytes = 0;
+Batch batch = buildCandidates();
+if (batch.rowCount() == 0) {return;}
+int[] sortedRows = RowSorter.sortRows(order, batch, context);
+MemoryRun run = MemoryRun.ofPermutation(batch, sortedRows, rowLimit);
+Batch indexRows = IndexedRun.selectIndexRows(batch, sortedRows);
+MemoryReservation runReservation = context.createReservation();
+NativeRows copy = runReservation.tryResize(indexRows.measureBytes()) ? NativeRows.tryCopyRows(batch, sortedRows, runReservation.createNativeBuffer()) : null;
+if (copy == null) {
+runReservation.close();
+diskRuns.add(SortedRun.writeRun(getSpillFile(), sink -> run.toBatches().readBatches(sink, context)));
+} else {
+memoryRuns.add(new IndexedRun(new MemoryRun(copy::readRows, 0, run.end(), run.bytesPerRow()), order.getKeyVectors(BatchBuilder.copyBatch(order.getExtendedTypes(), indexRows))));
+}
+}
+
+/** Returns the collected rows, without those that the threshold has rejected since. */
+private Batch buildCandidates() {
+Batch batch = rows.build();
+if (threshold == null) {return batch;}
+int[] candidates = new int[batch.rowCount()];
+return batch.select(candidates, threshold.selectRows((LongVector) order.getKeyVectors(batch)[0], batch.rowCount(), candidates));
+}
+
+/** The key of a wide numeric is slow to compute, so most rows are rejected by their value. */
+private Batch rejectByNumeric(Batch batch) {
+if (lastNumerics == null) {return batch;}
+SortKey key = order.getKeys().getFirst();
+ColumnVector values = batch.columns()[key.column()];
+int sign = key.isDescending() ? -1 : 1;
+int[] candidates = new int[batch.rowCount()];
+int count = 0;
+for (int row = 0; row < candidates.length; row++) {
+if (values.isNull(row) || sign * ValueOrder.compare(DataType.NUMERIC, values, row, lastNumerics, lastRow) <= 0) {candidates[count++] = row;}
+}
+return batch.select(candidates, count);
+}
 
         private int selectCandidates(Batch extended) {
             int rowCount = extended.rowCount();
@@ -215,20 +270,20 @@ public final class SortOperator {
         }
 
         private void cutRows() {
-            SortedRun run = takeRun().toBatches();
-            run.readBatches(rows::appendAll, context);
+SortedRun run = MemoryRun.sortBatch(order, buildCandidates(), rowLimit, context).toBatches();
+rows = new BatchBuilder(order.getExtendedTypes());
+run.readBatches(rows::appendAll, context);
+if (rows.getRowCount() < rowLimit) {return;}
             ColumnVector[] keys = order.getKeyVectors(rows.build());
             lastKeys = keys;
             lastRow = rows.getRowCount() - 1;
             if (threshold != null && !keys[0].isNull(lastRow)) {
                 threshold.narrowRange(((LongVector) keys[0]).values()[lastRow]);
-            }
+            } else if (keys.length > 0) {
+int column = order.getKeys().getFirst().column();
+lastNumerics = inputTypes.get(column).kind() == TypeKind.NUMERIC && !keys[0].isNull(lastRow) ? rows.build().columns()[column] : null;
+}
         }
 
-        private MemoryRun takeRun() {
-            Batch batch = rows.build();
-            rows = new BatchBuilder(order.getExtendedTypes());
-            return MemoryRun.sortBatch(order, batch, rowLimit, context);
-        }
     }
 }

@@ -14,7 +14,7 @@ record SortedRun(int batchCount, IntFunction<Batch> batchReader) {
     /** A merge holds one batch of each run, so they are smaller than usual. */
     static final int BATCH_ROW_COUNT = 512;
 
-    static final int BATCH_BYTES = 256 << 10;
+    static final int BATCH_BYTES = 64 << 10;
 
     /** Writes the batches that {@code producer} outputs to {@code file}, and returns them as a run. */
     static SortedRun writeRun(SpillFile file, Consumer<BatchSink> producer) {

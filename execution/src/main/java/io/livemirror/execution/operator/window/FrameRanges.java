@@ -1,5 +1,7 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.execution.plan.AggregateCall;
+import org.jspecify.annotations.Nullable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.ValueOrder;
@@ -43,6 +45,11 @@ final class FrameRanges {
         starts = computeBoundaries(frame.start(), false, starts[starts.length - 1]);
         ends = computeBoundaries(frame.end(), true, ends[ends.length - 1]);
     }
+
+/** Returns the frames of {@code call} if each is one range of the only page, and otherwise null. */
+@Nullable SlidingAggregates findContiguousFrames(AggregateCall call) {
+return frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS && input.rows().getPageCount() == 1 ? new SlidingAggregates(call, page.batch(), starts, ends) : null;
+}
 
     /** Writes the start and the exclusive end of each of three ascending, possibly empty, ranges to {@code ranges}. */
     void getRanges(int row, int[] ranges) {

@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.execution.operator.sort.GroupSorter;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
@@ -39,7 +40,7 @@ public final class WindowOperator {
     private final Window node;
     private final List<DataType> inputTypes;
     private final OperatorContext context;
-    private final SortOperator sort;
+    private final GroupSorter sort;
 
     /** The expressions of {@code node} have their parameters bound. */
     public WindowOperator(Window node, OperatorContext context) {
@@ -49,11 +50,11 @@ public final class WindowOperator {
         List<SortKey> keys = new ArrayList<>();
         node.partitionColumns().forEach(column -> keys.add(new SortKey(column, false, false)));
         keys.addAll(node.orderKeys());
-        sort = new SortOperator(inputTypes, keys, SortOperator.NO_LIMIT, context);
+        sort = new GroupSorter(inputTypes, keys, node.partitionColumns().size(), context);
     }
 
     public void produceRows(RowProducer input, Supplier<BatchSink> sinkFactory) {
-        sort.produceGroups(input, node.partitionColumns().size(), () -> new PartitionSink(sinkFactory.get()));
+        sort.produceGroups(input, () -> new PartitionSink(sinkFactory.get()));
     }
 
     private ColumnVector[] getPartitionKeys(Batch extended) {

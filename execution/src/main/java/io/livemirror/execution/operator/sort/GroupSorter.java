@@ -1,0 +1,92 @@
+package io.livemirror.execution.operator.sort;
+
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.plan.SortKey;
+import io.livemirror.execution.operator.PartitionedRows;
+import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.RowProducer;
+import java.util.function.Supplier;
+import io.livemirror.core.type.DataType;
+import java.util.stream.IntStream;
+import io.livemirror.execution.operator.OperatorContext;
+import java.util.List;
+import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.operator.MorselSource;
+/**
+ * Sorts the rows of each group, in no order of the groups. It divides them by the hash of the group keys and sorts each
+ * partition once, where a full sort would sort runs and then merge them.
+ */
+public final class GroupSorter {
+    /** A smaller input is sorted as a whole. */
+    private static final int MIN_PARTITIONED_ROW_COUNT = 50_000;
+    /** A larger partition, which frequent keys cause, goes through the parallel, external sort. */
+    private static final long MAX_PARTITION_BYTES = 64 << 20;
+
+    private final List<DataType> inputTypes;
+    private final int groupKeyCount;
+    private final OperatorContext context;
+    private final SortOperator sort;
+
+    /** A group is the rows that are equal in the first {@code groupKeyCount} of {@code keys}. */
+    public GroupSorter(List<DataType> inputTypes, List<SortKey> keys, int groupKeyCount, OperatorContext context) {
+        this.inputTypes = inputTypes;
+        this.groupKeyCount = groupKeyCount;
+        this.context = context;
+        sort = new SortOperator(inputTypes, keys, SortOperator.NO_LIMIT, context);
+    }
+
+    public SortOrder getOrder() {
+        return sort.getOrder();
+    }
+
+    /** Outputs each group to one sink, consecutively and with the additional key columns of {@link SortOrder}. */
+    public void produceGroups(RowProducer input, Supplier<BatchSink> sinkFactory) {
+        if (groupKeyCount == 0) {
+            sort.produceGroups(input, 0, sinkFactory);
+            return;
+        }
+        List<Integer> groupColumns = getOrder().getKeys().stream().limit(groupKeyCount).map(SortKey::column).toList();
+        PartitionedRows rows = new PartitionedRows(inputTypes, KeyColumns.ofInput(inputTypes, groupColumns), context);
+        input.produceRows(List.of(), rows::createWriter);
+        int partitionCount = rows.getPartitionCount();
+        SinkPool sinks = new SinkPool(sinkFactory);
+        boolean[] isSorted = new boolean[partitionCount];
+        if (IntStream.range(0, partitionCount).mapToLong(rows::getRowCount).sum() >= MIN_PARTITIONED_ROW_COUNT) {
+            List<Integer> indexes = rows.listPartitionsBySize();
+            context.runPipeline(
+                    MorselSource.ofReader(indexes.size(), (rank, sink) -> isSorted[indexes.get(rank)] = trySortPartition(rows, indexes.get(rank), sink)),
+                    sinks);
+        }
+        List<Integer> remaining = rows.listPartitionsBySize().stream().filter(index -> !isSorted[index]).toList();
+        sort.produceGroups(
+                (_, sortSinks) -> {
+                    context.runPipeline(
+                            MorselSource.ofReader(remaining.size(), (rank, sink) -> rows.readPartition(remaining.get(rank), sink::accept)),
+                            sortSinks);
+                    rows.close();
+                },
+                groupKeyCount,
+                sinks);
+        sinks.finishSinks(context);
+    }
+
+    private boolean trySortPartition(PartitionedRows rows, int partitionIndex, BatchSink sink) {
+        long byteCount = rows.estimateBytes(partitionIndex);
+        long rowCount = rows.getRowCount(partitionIndex);
+        try (MemoryReservation reservation = context.createReservation()) {
+            // The keys and the doubling of the builder can each take as much as the rows.
+            if (byteCount > MAX_PARTITION_BYTES || !reservation.tryResize(3 * byteCount + RowSorter.WORKING_BYTES_PER_ROW * rowCount)) {
+                return false;
+            }
+            BatchBuilder builder = new BatchBuilder(getOrder().getExtendedTypes(), (int) rowCount);
+            rows.readPartition(partitionIndex, batch -> {
+                builder.appendAll(getOrder().extendBatch(batch));
+                reservation.resize(Math.max(reservation.getReservedBytes(), builder.getRetainedBytes()), "a sort");
+            });
+            MemoryRun.sortBatch(getOrder(), builder.build(), SortOperator.NO_LIMIT, context).toBatches().readBatches(sink, context);
+            return true;
+        }
+    }
+}
