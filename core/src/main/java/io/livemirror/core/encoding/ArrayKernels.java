@@ -51,8 +51,10 @@ public final class ArrayKernels {
         while (index < vectorLimit) {
             long candidates = ByteVector.fromArray(BYTES, data, index)
                     .lanewise(VectorOperators.XOR, pattern[0])
-                    .or(ByteVector.fromArray(BYTES, data, index + middleOffset).lanewise(VectorOperators.XOR, pattern[middleOffset]))
-                    .or(ByteVector.fromArray(BYTES, data, index + lastOffset).lanewise(VectorOperators.XOR, pattern[lastOffset]))
+                    .or(ByteVector.fromArray(BYTES, data, index + middleOffset)
+                            .lanewise(VectorOperators.XOR, pattern[middleOffset]))
+                    .or(ByteVector.fromArray(BYTES, data, index + lastOffset)
+                            .lanewise(VectorOperators.XOR, pattern[lastOffset]))
                     .and((byte) ~ignoredBits)
                     .eq((byte) 0)
                     .toLong();

@@ -8,8 +8,8 @@ public final class ByteArrays {
     /** The bytes that {@link #copyPadded} may write, however short the value is. */
     public static final int COPY_PADDING = 2 * Long.BYTES;
 
-public static final long LOW_BITS = 0x0101_0101_0101_0101L;
-public static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+    public static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    public static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, Layouts.ORDER);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, Layouts.ORDER);
@@ -49,8 +49,8 @@ public static final long HIGH_BITS = 0x8080_8080_8080_8080L;
         if (offset + Long.BYTES <= data.length) {
             long word = getLong(data, offset);
             // Two shifts, because one of 64 bits would shift by 0.
-int halfBitCount = Math.min(length, Long.BYTES) * (Byte.SIZE / 2);
-return word & ((1L << halfBitCount << halfBitCount) - 1);
+            int halfBitCount = Math.min(length, Long.BYTES) * (Byte.SIZE / 2);
+            return word & ((1L << halfBitCount << halfBitCount) - 1);
         }
         long word = 0;
         for (int index = 0; index < length; index++) {
@@ -67,7 +67,9 @@ return word & ((1L << halfBitCount << halfBitCount) - 1);
             long word = getLong(data, index);
             long firstDifference = word ^ ((first & 0xFFL) * LOW_BITS);
             long secondDifference = word ^ ((second & 0xFFL) * LOW_BITS);
-            long matches = (((firstDifference - LOW_BITS) & ~firstDifference) | ((secondDifference - LOW_BITS) & ~secondDifference)) & HIGH_BITS;
+            long matches = (((firstDifference - LOW_BITS) & ~firstDifference)
+                            | ((secondDifference - LOW_BITS) & ~secondDifference))
+                    & HIGH_BITS;
             if (matches != 0) {
                 return Math.min(end, index + (Long.numberOfTrailingZeros(matches) >> 3));
             }

@@ -1,10 +1,10 @@
 package io.livemirror.core.encoding;
 
-import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.KeyHashes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +41,13 @@ public final class StringInterner {
         descriptors = new long[slots.length / 2 + 1];
     }
 
-/** Removes all strings and reuses the arrays, which invalidates the earlier dictionaries and values. */
-public void clear() {
-entries.reset();
-Arrays.fill(slots, 0);
-dictionary = new Dictionary(values, 0);
-translatedDictionary = null;
-}
+    /** Removes all strings and reuses the arrays, which invalidates the earlier dictionaries and values. */
+    public void clear() {
+        entries.reset();
+        Arrays.fill(slots, 0);
+        dictionary = new Dictionary(values, 0);
+        translatedDictionary = null;
+    }
 
     public int getSize() {
         return entries.getRowCount();

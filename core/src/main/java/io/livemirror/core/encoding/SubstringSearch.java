@@ -2,6 +2,7 @@ package io.livemirror.core.encoding;
 
 import io.livemirror.core.thread.ThreadBudget;
 import java.nio.charset.StandardCharsets;
+
 /** Finds a byte string. It tests a vector of positions at once for three of its bytes, and compares only those that pass. */
 public final class SubstringSearch {
     /** The worst time is the product of the lengths, so the search for a longer pattern can be cancelled. */

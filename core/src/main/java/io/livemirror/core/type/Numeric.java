@@ -1,7 +1,6 @@
 package io.livemirror.core.type;
 
 import io.livemirror.core.encoding.ByteArrays;
-import java.util.Arrays;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.ColumnVector;
@@ -11,6 +10,7 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class Numeric implements Comparable<Numeric> {
     public static final int MAX_RESULT_SCALE = 1000;
 
     static final int HEADER_LENGTH = 3;
-public static final int MAX_UNSCALED_LENGTH = HEADER_LENGTH + Long.BYTES;
+    public static final int MAX_UNSCALED_LENGTH = HEADER_LENGTH + Long.BYTES;
     private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10)
             .limit(DataType.MAX_LONG_PRECISION + 1)
             .toArray();
@@ -106,7 +106,8 @@ public static final int MAX_UNSCALED_LENGTH = HEADER_LENGTH + Long.BYTES;
                     Category.FINITE,
                     new BigDecimal(new BigInteger(data, start + HEADER_LENGTH, length - HEADER_LENGTH), scale));
         }
-return new Numeric(Category.FINITE, BigDecimal.valueOf(NumericVectors.readUnscaled(data, start, length), scale));
+        return new Numeric(
+                Category.FINITE, BigDecimal.valueOf(NumericVectors.readUnscaled(data, start, length), scale));
     }
 
     /** Returns 10 to the power of {@code exponent}, which is from 0 to 18. */
@@ -124,7 +125,7 @@ return new Numeric(Category.FINITE, BigDecimal.valueOf(NumericVectors.readUnscal
 
     /** Returns the byte form of an element of a {@link LongVector}. */
     public static byte[] encodeUnscaled(long unscaled, int scale) {
-byte[] bytes = new byte[MAX_UNSCALED_LENGTH];
+        byte[] bytes = new byte[MAX_UNSCALED_LENGTH];
         return Arrays.copyOf(bytes, writeUnscaled(unscaled, scale, bytes, 0));
     }
 
@@ -136,7 +137,8 @@ byte[] bytes = new byte[MAX_UNSCALED_LENGTH];
         }
         int length = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1;
         writeHeader(target, start, scale);
-        ByteArrays.putLong(target, start + HEADER_LENGTH, Long.reverseBytes(unscaled << (Long.SIZE - Byte.SIZE * length)));
+        ByteArrays.putLong(
+                target, start + HEADER_LENGTH, Long.reverseBytes(unscaled << (Long.SIZE - Byte.SIZE * length)));
         return HEADER_LENGTH + length;
     }
 
@@ -227,7 +229,7 @@ byte[] bytes = new byte[MAX_UNSCALED_LENGTH];
         if (!fitsLong() || isNaN()) {
             return value.abs().scaleByPowerOfTen(-4 * getWeight()).intValue();
         }
-return (int) QuotientBuilder.getLeadingDigit(Math.abs(toUnscaled()), shift);
+        return (int) QuotientBuilder.getLeadingDigit(Math.abs(toUnscaled()), shift);
     }
 
     public Numeric negate() {

@@ -1,14 +1,15 @@
 package io.livemirror.core.type;
 
-import java.math.RoundingMode;import java.util.function.ToIntFunction;
-
-import java.util.stream.IntStream;
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.encoding.ByteArrays;
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
+import java.math.RoundingMode;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
 /** Reads the numerics of a vector without boxing them, whether it holds longs or the byte form. */
 public final class NumericVectors {
     /** The scale of a value that is not finite, or that a {@link LongVector} cannot hold. */
@@ -22,8 +23,8 @@ public final class NumericVectors {
             IntStream.range(0, 64).mapToDouble(scale -> Math.pow(10, -scale)).toArray();
     private static final int MAX_APPROXIMATED_LENGTH = 64;
 
-private static final long NO_KEY = Long.MIN_VALUE;
-private static final long MAX_KEY_DIGITS = 1L << 56;
+    private static final long NO_KEY = Long.MIN_VALUE;
+    private static final long MAX_KEY_DIGITS = 1L << 56;
 
     private NumericVectors() {}
 
@@ -94,7 +95,9 @@ private static final long MAX_KEY_DIGITS = 1L << 56;
             } else if (bytes != null) {
                 int start = bytes.starts()[rowIndex];
                 int scale = readShortScale(bytes.data(), start, bytes.lengths()[rowIndex]);
-                key = scale == NO_SCALE ? NO_KEY : packKey(readUnscaled(bytes.data(), start, bytes.lengths()[rowIndex]), scale);
+                key = scale == NO_SCALE
+                        ? NO_KEY
+                        : packKey(readUnscaled(bytes.data(), start, bytes.lengths()[rowIndex]), scale);
             }
             keys[rowIndex] = key == NO_KEY ? computeWideKey(Numeric.read(vector, rowIndex), numbering) : key;
         }
@@ -113,10 +116,16 @@ private static final long MAX_KEY_DIGITS = 1L << 56;
     private static long computeWideKey(Numeric value, ToIntFunction<byte[]> numbering) {
         long key = NO_KEY;
         if (value.isFinite() && value.getWeight() <= DataType.MAX_LONG_PRECISION / 4) {
-            Numeric rounded = Numeric.of(value.toBigDecimal().setScale(DataType.MAX_LONG_PRECISION, RoundingMode.DOWN).stripTrailingZeros());
-            key = rounded.fitsLong() && rounded.compareTo(value) == 0 ? packKey(rounded.toUnscaled(), rounded.getScale()) : NO_KEY;
+            Numeric rounded = Numeric.of(value.toBigDecimal()
+                    .setScale(DataType.MAX_LONG_PRECISION, RoundingMode.DOWN)
+                    .stripTrailingZeros());
+            key = rounded.fitsLong() && rounded.compareTo(value) == 0
+                    ? packKey(rounded.toUnscaled(), rounded.getScale())
+                    : NO_KEY;
         }
-        return key != NO_KEY ? key : NO_KEY + Integer.toUnsignedLong(numbering.applyAsInt(ValueOrder.toKeyBytes(DataType.NUMERIC, value)));
+        return key != NO_KEY
+                ? key
+                : NO_KEY + Integer.toUnsignedLong(numbering.applyAsInt(ValueOrder.toKeyBytes(DataType.NUMERIC, value)));
     }
 
     /** Compares two rows that are not null. Only values that are very close are decoded. */
@@ -141,11 +150,14 @@ private static final long MAX_KEY_DIGITS = 1L << 56;
         BytesVector bytes = (BytesVector) vector;
         int start = bytes.starts()[rowIndex];
         int length = bytes.lengths()[rowIndex];
-        if (length == 1 || length > MAX_APPROXIMATED_LENGTH || readScale(bytes.data(), start) >= INVERSE_POWERS_OF_TEN.length) {
+        if (length == 1
+                || length > MAX_APPROXIMATED_LENGTH
+                || readScale(bytes.data(), start) >= INVERSE_POWERS_OF_TEN.length) {
             return Double.NaN;
         }
         int leadingLength = Math.min(length, Numeric.HEADER_LENGTH + Long.BYTES);
-        return Math.scalb((double) readUnscaled(bytes.data(), start, leadingLength), Byte.SIZE * (length - leadingLength))
+        return Math.scalb(
+                        (double) readUnscaled(bytes.data(), start, leadingLength), Byte.SIZE * (length - leadingLength))
                 * INVERSE_POWERS_OF_TEN[readScale(bytes.data(), start)];
     }
 

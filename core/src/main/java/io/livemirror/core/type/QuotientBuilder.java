@@ -1,9 +1,10 @@
 package io.livemirror.core.type;
 
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.encoding.ByteArrays;
-import org.jspecify.annotations.Nullable;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.VectorBuilder;
+import org.jspecify.annotations.Nullable;
+
 /** Builds a vector of the results of {@link Numeric#divide}, computed with 128-bit integers where they suffice. */
 public final class QuotientBuilder {
     private static final int MAX_RESULT_DIGITS = 37;
@@ -75,7 +76,9 @@ public final class QuotientBuilder {
 
     private void appendWide(long high, long low, int scale) {
         long sign = high >> (Long.SIZE - 1);
-        int signBitCount = high == sign ? Long.SIZE + Long.numberOfLeadingZeros(low ^ sign) : Long.numberOfLeadingZeros(high ^ sign);
+        int signBitCount = high == sign
+                ? Long.SIZE + Long.numberOfLeadingZeros(low ^ sign)
+                : Long.numberOfLeadingZeros(high ^ sign);
         int start = (signBitCount - 1) / Byte.SIZE;
         ByteArrays.putLong(encoded, Numeric.HEADER_LENGTH, Long.reverseBytes(high));
         ByteArrays.putLong(encoded, Numeric.HEADER_LENGTH + Long.BYTES, Long.reverseBytes(low));

@@ -1,15 +1,12 @@
 package io.livemirror.core.type;
 
-import io.livemirror.core.encoding.ByteArrays;
 import static io.livemirror.core.encoding.ByteArrays.HIGH_BITS;
 import static io.livemirror.core.encoding.ByteArrays.LOW_BITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.function.IntUnaryOperator;
 
 /** Checks and measures UTF-8 without decoding it. */
@@ -30,7 +27,7 @@ public final class Utf8 {
     }
 
     public static int countCodePoints(byte[] data, int start, int length) {
-int count = length;
+        int count = length;
         for (int offset = 0; offset < length; offset += Long.BYTES) {
             long word = ByteArrays.getPartialLong(data, start + offset, length - offset);
             count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
@@ -97,8 +94,12 @@ int count = length;
         if (length < 2 || length > 4 || start + length > end) {
             return 0;
         }
-for (int index = start + 1; index < start + length; index++) { if (!isContinuation(data[index])) {return 0;} }
-int codePoint = readCodePoint(data, start);
+        for (int index = start + 1; index < start + length; index++) {
+            if (!isContinuation(data[index])) {
+                return 0;
+            }
+        }
+        int codePoint = readCodePoint(data, start);
         int minimum = length == 2 ? 0x80 : length == 3 ? 0x800 : 0x10000;
         boolean isSurrogate = codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
         return codePoint >= minimum && codePoint <= Character.MAX_CODE_POINT && !isSurrogate ? length : 0;

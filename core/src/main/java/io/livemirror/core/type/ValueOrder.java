@@ -1,11 +1,11 @@
 package io.livemirror.core.type;
 
-import io.livemirror.core.vector.KeyComparisons;
-import io.livemirror.core.encoding.ByteArrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import java.io.ByteArrayOutputStream;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * strings; two keys are equal exactly if the values are. Keys of different types, or modifiers, are not comparable.
  */
 public final class ValueOrder {
-/** A rank, an exponent, 19 digits and a terminator. */
-private static final int MAX_SHORT_NUMERIC_KEY_LENGTH = 25;
+    /** A rank, an exponent, 19 digits and a terminator. */
+    private static final int MAX_SHORT_NUMERIC_KEY_LENGTH = 25;
 
     private ValueOrder() {}
 
@@ -110,7 +110,7 @@ private static final int MAX_SHORT_NUMERIC_KEY_LENGTH = 25;
                         || (vector instanceof LongVector longs && longs.scale() == type.scale()))) {
             return vector;
         }
-if (!isIdentity && vector instanceof LongVector numerics) {
+        if (!isIdentity && vector instanceof LongVector numerics) {
             return toNumericKeys(numerics, rowCount);
         }
         @Nullable Object[] keys = new Object[rowCount];
@@ -131,7 +131,9 @@ if (!isIdentity && vector instanceof LongVector numerics) {
         int start = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             starts[rowIndex] = start;
-            lengths[rowIndex] = numerics.isNull(rowIndex) ? 0 : writeNumericKey(numerics.values()[rowIndex], numerics.scale(), keys, start);
+            lengths[rowIndex] = numerics.isNull(rowIndex)
+                    ? 0
+                    : writeNumericKey(numerics.values()[rowIndex], numerics.scale(), keys, start);
             start += lengths[rowIndex];
         }
         return new BytesVector(keys, starts, lengths, numerics.nulls());
@@ -179,11 +181,13 @@ if (!isIdentity && vector instanceof LongVector numerics) {
                     toKeyLong(type, leftLongs.values()[leftIndex]),
                     toKeyLong(type, rightLongs.values()[rightIndex]));
         }
-if (type.kind() == TypeKind.NUMERIC) {return NumericVectors.compareRows(left, leftIndex, right, rightIndex);}
-if (!isIdentity(type)) {
+        if (type.kind() == TypeKind.NUMERIC) {
+            return NumericVectors.compareRows(left, leftIndex, right, rightIndex);
+        }
+        if (!isIdentity(type)) {
             return compareObjects(type, Values.read(type, left, leftIndex), Values.read(type, right, rightIndex));
         }
-return KeyComparisons.compareValues(left, leftIndex, right, rightIndex);
+        return KeyComparisons.compareValues(left, leftIndex, right, rightIndex);
     }
 
     public static int compareObjects(DataType type, Object left, Object right) {

@@ -1,9 +1,6 @@
 package io.livemirror.core.vector;
 
 import io.livemirror.core.encoding.ByteArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -23,7 +20,7 @@ public final class KeyHashes {
     }
 
     public static long hashBytes(byte[] data, int start, int length) {
-int end = start + length;
+        int end = start + length;
         long hash = length * MULTIPLIER;
         if (length <= Long.BYTES) {
             return hashLong(hash ^ ByteArrays.getPartialLong(data, start, length));
@@ -33,7 +30,8 @@ int end = start + length;
         for (int position = start; position < lastStart; position += 2 * Long.BYTES) {
             hash = mixWords(hash, ByteArrays.getLong(data, position), ByteArrays.getLong(data, position + Long.BYTES));
         }
-        return hashLong(mixWords(hash, ByteArrays.getLong(data, lastStart), ByteArrays.getLong(data, end - Long.BYTES)));
+        return hashLong(
+                mixWords(hash, ByteArrays.getLong(data, lastStart), ByteArrays.getLong(data, end - Long.BYTES)));
     }
 
     private static long mixWords(long hash, long first, long second) {

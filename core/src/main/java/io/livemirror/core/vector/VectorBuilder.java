@@ -86,7 +86,7 @@ public final class VectorBuilder {
             values[rowCount++] = unscaledValue;
         } else {
             prepareBytes(Numeric.MAX_UNSCALED_LENGTH);
-finishBytes(Numeric.writeUnscaled(unscaledValue, valueScale, data, dataLength));
+            finishBytes(Numeric.writeUnscaled(unscaledValue, valueScale, data, dataLength));
         }
     }
 
@@ -99,18 +99,20 @@ finishBytes(Numeric.writeUnscaled(unscaledValue, valueScale, data, dataLength));
     }
 
     public void appendBytes(byte[] source, int start, int length) {
-prepareBytes(length);
-System.arraycopy(source, start, data, dataLength, length);
-finishBytes(length);
-}
+        prepareBytes(length);
+        System.arraycopy(source, start, data, dataLength, length);
+        finishBytes(length);
+    }
 
-private void prepareBytes(int maxLength) {
-if (isLong) {convertToBytes();}
-reserveRows(1);
-reserveData(maxLength);
-}
+    private void prepareBytes(int maxLength) {
+        if (isLong) {
+            convertToBytes();
+        }
+        reserveRows(1);
+        reserveData(maxLength);
+    }
 
-private void finishBytes(int length) {
+    private void finishBytes(int length) {
         starts[rowCount] = dataLength;
         lengths[rowCount++] = length;
         dataLength += length;
@@ -168,8 +170,10 @@ private void finishBytes(int length) {
             rowCount += count;
             return;
         }
-// Gathering the positions first lets their cache misses overlap.
-appendAll(vector.select(offset == 0 ? rowIndexes : Arrays.copyOfRange(rowIndexes, offset, offset + count), count), count);
+        // Gathering the positions first lets their cache misses overlap.
+        appendAll(
+                vector.select(offset == 0 ? rowIndexes : Arrays.copyOfRange(rowIndexes, offset, offset + count), count),
+                count);
     }
 
     /** Returns the rows appended so far, without copying. They stay valid until {@link #clear}. */
@@ -214,12 +218,16 @@ appendAll(vector.select(offset == 0 ? rowIndexes : Arrays.copyOfRange(rowIndexes
     }
 
     private boolean canCopyLongs(LongVector vector, int count) {
-if (!isNumeric) {return true;}
+        if (!isNumeric) {
+            return true;
+        }
         // The scale of a vector of nulls belongs to no value, so only a value may set or change ours.
-for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-if (!vector.isNull(rowIndex)) {return acceptScale(vector.scale());}
-}
-return isLong;
+        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+            if (!vector.isNull(rowIndex)) {
+                return acceptScale(vector.scale());
+            }
+        }
+        return isLong;
     }
 
     /** Returns whether a numeric of {@code valueScale} can be appended as a long. The first value sets the scale. */

@@ -60,9 +60,11 @@ public final class Vectors {
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
             int length = lengths[lengthOffset + rowIndex];
             if (length > 0 && source.starts()[rowIndex] != runStart + runLength) {
-if (position <= target.length - ByteArrays.COPY_PADDING) {
-ByteArrays.copyPadded(source.data(), runStart, target, position, runLength);
-} else { System.arraycopy(source.data(), runStart, target, position, runLength); }
+                if (position <= target.length - ByteArrays.COPY_PADDING) {
+                    ByteArrays.copyPadded(source.data(), runStart, target, position, runLength);
+                } else {
+                    System.arraycopy(source.data(), runStart, target, position, runLength);
+                }
                 position += runLength;
                 runStart = source.starts()[rowIndex];
                 runLength = 0;

@@ -1,19 +1,19 @@
 package io.livemirror.distribution.differential;
 
-import java.util.Random;
-import java.math.BigDecimal;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.math.BigInteger;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.livemirror.core.type.JsonValue;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.type.JsonValue;
 import io.livemirror.distribution.differential.QueryComparer.Verdict;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /**
  * Compares the kernels that read bytes in place with PostgreSQL, on generated columns and constant arguments. The system
@@ -35,7 +35,10 @@ class VectorKernelTest {
                         formatQuery(generateRegexCall(), "text", this::generateText),
                         formatQuery(generateTextCall(), "text", this::generateText),
                         formatQuery(generateJsonAccess(), chooseText("json", "jsonb"), () -> " " + generateJson(3)),
-                        formatQuery("v @> '%s', v ? '%s'".formatted(generateJson(1), generateKey()), "jsonb", () -> generateJson(2)),
+                        formatQuery(
+                                "v @> '%s', v ? '%s'".formatted(generateJson(1), generateKey()),
+                                "jsonb",
+                                () -> generateJson(2)),
                         formatQuery(
                                 "v / %1$s, %1$s / nullif(v, 0), v > %1$s, floor(v), ceil(v), round(v), trunc(v), v::text::numeric, v::text::float8, rank() OVER (ORDER BY v), avg(v) OVER (ORDER BY id ROWS 2 PRECEDING)"
                                         .formatted(generateNumber(maxDigitCount, random.nextInt(5))),
@@ -50,8 +53,10 @@ class VectorKernelTest {
 
     private String formatQuery(String expressions, String type, Supplier<String> values) {
         return IntStream.range(0, ROW_COUNT)
-                .mapToObj(id -> "(%d, %s::%s)".formatted(id, random.nextInt(30) == 0 ? "NULL" : "'" + values.get() + "'", type))
-                .collect(Collectors.joining(", ", "SELECT id, " + expressions + " FROM (VALUES ", ") t (id, v) ORDER BY id"));
+                .mapToObj(id ->
+                        "(%d, %s::%s)".formatted(id, random.nextInt(30) == 0 ? "NULL" : "'" + values.get() + "'", type))
+                .collect(Collectors.joining(
+                        ", ", "SELECT id, " + expressions + " FROM (VALUES ", ") t (id, v) ORDER BY id"));
     }
 
     private String generateRegexCall() {
@@ -80,11 +85,19 @@ class VectorKernelTest {
         return ("split_part(v, '%1$s', %3$d), left(v, %2$d), right(v, %2$d), strpos(v, '%1$s'), starts_with(v, '%1$s'),"
                         + " btrim(v, '%1$s'), replace(v, '%1$s', 'é'), string_to_array(v, '%1$s'), lower(v), upper(v), length(v),"
                         + " v LIKE '%4$s', v ILIKE '%%%4$s%%'")
-                .formatted(chooseText("", "a", ",", "ab", "aa", "é"), random.nextInt(-5, 6), 2 * random.nextInt(-2, 2) + 1, likePattern);
+                .formatted(
+                        chooseText("", "a", ",", "ab", "aa", "é"),
+                        random.nextInt(-5, 6),
+                        2 * random.nextInt(-2, 2) + 1,
+                        likePattern);
     }
 
     private String generateText() {
-        return repeatText(0, random.nextInt(8) == 0 ? 90 : 12, "", () -> chooseText("a", "a", "b", "ab", "B", ",", " ", "é", "É", "\u212A", "k", "\n", "😀"));
+        return repeatText(
+                0,
+                random.nextInt(8) == 0 ? 90 : 12,
+                "",
+                () -> chooseText("a", "a", "b", "ab", "B", ",", " ", "é", "É", "\u212A", "k", "\n", "😀"));
     }
 
     private String generateJsonAccess() {
@@ -101,7 +114,16 @@ class VectorKernelTest {
         return switch (random.nextInt(depth == 0 ? 1 : 5)) {
             case 0 -> chooseText("1", "-2.50", "null", "true", "\"a\"", "\"{é\"", "\"\\\"a\\\": 1\"", "\"]\\\\\"");
             case 1 -> "[" + repeatText(0, 3, separator, () -> generateJson(depth - 1)) + " ]";
-            default -> "{" + repeatText(0, 4, separator, () -> JsonValue.quoteString(generateKey()) + chooseText(":", " : ") + generateJson(depth - 1)) + "}";
+            default ->
+                "{"
+                        + repeatText(
+                                0,
+                                4,
+                                separator,
+                                () -> JsonValue.quoteString(generateKey())
+                                        + chooseText(":", " : ")
+                                        + generateJson(depth - 1))
+                        + "}";
         };
     }
 
@@ -111,7 +133,9 @@ class VectorKernelTest {
     }
 
     private String repeatText(int minCount, int maxCount, String separator, Supplier<String> parts) {
-        return Stream.generate(parts).limit(random.nextInt(minCount, maxCount + 1)).collect(Collectors.joining(separator));
+        return Stream.generate(parts)
+                .limit(random.nextInt(minCount, maxCount + 1))
+                .collect(Collectors.joining(separator));
     }
 
     private String chooseText(String... choices) {

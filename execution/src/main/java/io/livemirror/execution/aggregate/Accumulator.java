@@ -1,7 +1,7 @@
 package io.livemirror.execution.aggregate;
 
-import org.jspecify.annotations.Nullable;
 import io.livemirror.core.vector.ColumnVector;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate call for groups that are numbered from 0. One thread at a time uses it. */
 public interface Accumulator {

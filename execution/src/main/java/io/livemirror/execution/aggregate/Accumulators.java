@@ -120,9 +120,11 @@ public final class Accumulators {
         };
     }
 
-private static Accumulator createExtremum(DataType type, boolean isMaximum) {
-return StringExtremumAccumulator.supportsType(type) ? new StringExtremumAccumulator(isMaximum) : new ExtremumAccumulator(type, isMaximum);
-}
+    private static Accumulator createExtremum(DataType type, boolean isMaximum) {
+        return StringExtremumAccumulator.supportsType(type)
+                ? new StringExtremumAccumulator(isMaximum)
+                : new ExtremumAccumulator(type, isMaximum);
+    }
 
     private static Accumulator createSum(boolean isAverage, AggregateCall call) {
         return switch (call.resultType().kind()) {

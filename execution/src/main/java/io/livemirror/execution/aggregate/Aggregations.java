@@ -1,7 +1,6 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.execution.operator.BatchSink;
-import java.util.function.Supplier;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -9,6 +8,7 @@ import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
 import io.livemirror.execution.scan.PinnedSource;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of aggregation for the executor. */
@@ -16,15 +16,18 @@ public final class Aggregations {
     private Aggregations() {}
 
     public static BlockingOperator create(Aggregate node, OperatorContext context) {
-return create(node, context, null);
-}
+        return create(node, context, null);
+    }
 
-/** A partial step may pass some of its output to {@code earlySinks} while it reads its input. */
-public static BlockingOperator create(Aggregate node, OperatorContext context, @Nullable Supplier<BatchSink> earlySinks) {
+    /** A partial step may pass some of its output to {@code earlySinks} while it reads its input. */
+    public static BlockingOperator create(
+            Aggregate node, OperatorContext context, @Nullable Supplier<BatchSink> earlySinks) {
         return new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()),
                 node.step() == Step.FINAL,
-                node.step() == Step.PARTIAL, context, earlySinks);
+                node.step() == Step.PARTIAL,
+                context,
+                earlySinks);
     }
 
     /**

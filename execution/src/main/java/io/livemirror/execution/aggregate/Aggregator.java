@@ -17,7 +17,7 @@ final class Aggregator {
             ThreadLocal.withInitial(() -> new int[Batch.TARGET_ROW_COUNT]);
     private static final int[] ZERO_GROUP_IDS = new int[Batch.TARGET_ROW_COUNT];
 
-private final AggregateLayout layout;
+    private final AggregateLayout layout;
     private final List<AggregateCall> calls;
     private final int[] groupColumns;
     private final int[][] argumentColumns;
@@ -25,7 +25,7 @@ private final AggregateLayout layout;
     private final Accumulator[] accumulators;
 
     Aggregator(AggregateLayout layout) {
-this.layout = layout;
+        this.layout = layout;
         calls = layout.calls();
         groupColumns = toArray(layout.groupColumns());
         groups = new GroupTable(layout.getKeyTypes(), 0);
@@ -60,14 +60,16 @@ this.layout = layout;
         return byteCount;
     }
 
-/** Removes all groups and keeps the arrays, which invalidates earlier output. */
-void clear() {
-groups.clear();
-for (int index = 0; index < accumulators.length; index++) {
-if (!accumulators[index].tryClear()) { accumulators[index] = Accumulators.create(calls.get(index), layout.inputTypes(), layout.context()); }
-accumulators[index].ensureCapacity(getGroupCount());
-}
-}
+    /** Removes all groups and keeps the arrays, which invalidates earlier output. */
+    void clear() {
+        groups.clear();
+        for (int index = 0; index < accumulators.length; index++) {
+            if (!accumulators[index].tryClear()) {
+                accumulators[index] = Accumulators.create(calls.get(index), layout.inputTypes(), layout.context());
+            }
+            accumulators[index].ensureCapacity(getGroupCount());
+        }
+    }
 
     void addRows(Batch input) {
         applyRows(input, assignGroups(input), false);
@@ -79,19 +81,21 @@ accumulators[index].ensureCapacity(getGroupCount());
     }
 
     /** Returns a state batch with one group per row of {@code input}, without comparing keys. */
-Batch convertToStates(Batch input) {
-int rowCount = input.rowCount();
-List<ColumnVector> columns = new ArrayList<>(List.of(selectColumns(input, groupColumns)));
-for (int index = 0; index < accumulators.length; index++) {
-ColumnVector[] states = calls.get(index).filterColumn() == AggregateCall.NO_FILTER ? accumulators[index].convertToStates(selectColumns(input, argumentColumns[index]), rowCount) : null;
-if (states == null) {
-Accumulator accumulator = Accumulators.create(calls.get(index), layout.inputTypes(), layout.context());
-accumulator.ensureCapacity(rowCount);
-applyCall(accumulator, index, input, Vectors.createRange(0, rowCount), false);
-states = accumulator.writeStates(0, rowCount);
-}
-Collections.addAll(columns, states);
-}
+    Batch convertToStates(Batch input) {
+        int rowCount = input.rowCount();
+        List<ColumnVector> columns = new ArrayList<>(List.of(selectColumns(input, groupColumns)));
+        for (int index = 0; index < accumulators.length; index++) {
+            ColumnVector[] states = calls.get(index).filterColumn() == AggregateCall.NO_FILTER
+                    ? accumulators[index].convertToStates(selectColumns(input, argumentColumns[index]), rowCount)
+                    : null;
+            if (states == null) {
+                Accumulator accumulator = Accumulators.create(calls.get(index), layout.inputTypes(), layout.context());
+                accumulator.ensureCapacity(rowCount);
+                applyCall(accumulator, index, input, Vectors.createRange(0, rowCount), false);
+                states = accumulator.writeStates(0, rowCount);
+            }
+            Collections.addAll(columns, states);
+        }
         return new Batch(columns.toArray(ColumnVector[]::new), input.rowCount());
     }
 
@@ -99,24 +103,33 @@ Collections.addAll(columns, states);
         return assignGroups(selectColumns(input, groupColumns), input.rowCount());
     }
 
-private boolean applyRows(Batch input, int[] groupIds, boolean isRemoval) {
-for (int index = 0; index < accumulators.length; index++) { if (!applyCall(accumulators[index], index, input, groupIds, isRemoval)) {return false;} }
-return true;
-}
+    private boolean applyRows(Batch input, int[] groupIds, boolean isRemoval) {
+        for (int index = 0; index < accumulators.length; index++) {
+            if (!applyCall(accumulators[index], index, input, groupIds, isRemoval)) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-private boolean applyCall(Accumulator accumulator, int callIndex, Batch input, int[] allGroupIds, boolean isRemoval) {
-Batch arguments = new Batch(selectColumns(input, argumentColumns[callIndex]), input.rowCount());
-int[] groupIds = allGroupIds;
-int filterColumn = calls.get(callIndex).filterColumn();
-if (filterColumn != AggregateCall.NO_FILTER) {
-groupIds = new int[input.rowCount()];
-arguments = filterRows(arguments, (LongVector) input.columns()[filterColumn], allGroupIds, groupIds);
-}
-if (isRemoval) { return accumulator.removeRows(groupIds, arguments.columns(), arguments.rowCount()); }
-if (groupColumns.length == 0) {
-accumulator.addRowsToFirstGroup(groupIds, arguments.columns(), arguments.rowCount());
-} else { accumulator.addRows(groupIds, arguments.columns(), arguments.rowCount()); }
-return true;
+    private boolean applyCall(
+            Accumulator accumulator, int callIndex, Batch input, int[] allGroupIds, boolean isRemoval) {
+        Batch arguments = new Batch(selectColumns(input, argumentColumns[callIndex]), input.rowCount());
+        int[] groupIds = allGroupIds;
+        int filterColumn = calls.get(callIndex).filterColumn();
+        if (filterColumn != AggregateCall.NO_FILTER) {
+            groupIds = new int[input.rowCount()];
+            arguments = filterRows(arguments, (LongVector) input.columns()[filterColumn], allGroupIds, groupIds);
+        }
+        if (isRemoval) {
+            return accumulator.removeRows(groupIds, arguments.columns(), arguments.rowCount());
+        }
+        if (groupColumns.length == 0) {
+            accumulator.addRowsToFirstGroup(groupIds, arguments.columns(), arguments.rowCount());
+        } else {
+            accumulator.addRows(groupIds, arguments.columns(), arguments.rowCount());
+        }
+        return true;
     }
 
     private static Batch filterRows(Batch arguments, LongVector condition, int[] groupIds, int[] keptGroupIds) {

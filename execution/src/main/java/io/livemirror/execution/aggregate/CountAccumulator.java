@@ -1,10 +1,10 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.core.encoding.ArrayKernels;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -34,11 +34,11 @@ final class DistinctAccumulator implements Accumulator {
         seenRows.assignGroups(keys, rowCount, rowIds);
         int[] newRows = new int[seenRows.getGroupCount() - firstNewId];
         int[] newGroupIds = new int[newRows.length];
-boolean[] isPassed = new boolean[newRows.length];
+        boolean[] isPassed = new boolean[newRows.length];
         int newCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (rowIds[rowIndex] >= firstNewId && !isPassed[rowIds[rowIndex] - firstNewId]) {
-isPassed[rowIds[rowIndex] - firstNewId] = true;
+                isPassed[rowIds[rowIndex] - firstNewId] = true;
                 newRows[newCount] = rowIndex;
                 newGroupIds[newCount++] = groupIds[rowIndex];
             }

@@ -1,21 +1,21 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.vector.Vectors;
-import io.livemirror.core.type.NumericVectors;
-import io.livemirror.execution.function.LongArithmetic;
-import io.livemirror.core.type.QuotientBuilder;
-import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.encoding.ArrayKernels;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.NumericVectors;
+import io.livemirror.core.type.QuotientBuilder;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.function.LongArithmetic;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +46,8 @@ final class ExactSumAccumulator implements Accumulator {
     /** A lower bound of the distance of every long sum from overflow. Checked additions set it to 0. */
     private long remainingMagnitude = Long.MAX_VALUE;
 
-/** The sums of the values with another scale than {@link #scale}, by scale. It is empty until there is one. */
-private @Nullable ExactSumAccumulator[] otherScales = {};
+    /** The sums of the values with another scale than {@link #scale}, by scale. It is empty until there is one. */
+    private @Nullable ExactSumAccumulator[] otherScales = {};
 
     private record Remainder(Numeric sum, long count) {}
 
@@ -61,7 +61,11 @@ private @Nullable ExactSumAccumulator[] otherScales = {};
     public void ensureCapacity(int groupCount) {
         this.groupCount = Math.max(this.groupCount, groupCount);
         cells = GroupArrays.ensureLength(cells, 2L * groupCount);
-for (ExactSumAccumulator other : otherScales) { if (other != null) {other.ensureCapacity(groupCount);} }
+        for (ExactSumAccumulator other : otherScales) {
+            if (other != null) {
+                other.ensureCapacity(groupCount);
+            }
+        }
     }
 
     @Override
@@ -79,7 +83,9 @@ for (ExactSumAccumulator other : otherScales) { if (other != null) {other.ensure
 
     @Override
     public ColumnVector @Nullable [] convertToStates(ColumnVector[] arguments, int rowCount) {
-        return arguments[0] instanceof LongVector longs && LongArithmetic.measureBits(longs.values(), rowCount) >= Long.SIZE - Long.numberOfLeadingZeros(MAX_UNSCALED)
+        return arguments[0] instanceof LongVector longs
+                        && LongArithmetic.measureBits(longs.values(), rowCount)
+                                >= Long.SIZE - Long.numberOfLeadingZeros(MAX_UNSCALED)
                 ? null
                 : new ColumnVector[] {arguments[0], new CountAccumulator().convertToStates(arguments, rowCount)[0]};
     }
@@ -101,7 +107,12 @@ for (ExactSumAccumulator other : otherScales) { if (other != null) {other.ensure
                 if (valueScale == NO_SCALE) {
                     addToRemainder(groupIds[rowIndex], Numeric.read(bytes, rowIndex), count);
                 } else {
-                    selectByScale(valueScale).addLong(groupIds[rowIndex], NumericVectors.readUnscaled(bytes.data(), start, length), count, true);
+                    selectByScale(valueScale)
+                            .addLong(
+                                    groupIds[rowIndex],
+                                    NumericVectors.readUnscaled(bytes.data(), start, length),
+                                    count,
+                                    true);
                 }
             }
         }
@@ -130,7 +141,7 @@ for (ExactSumAccumulator other : otherScales) { if (other != null) {other.ensure
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         ColumnVector vector = arguments[0];
         if (!(vector instanceof LongVector longs) || !acceptScale(longs, rowCount)) {
-addMixedValues(groupIds, vector, null, rowCount);
+            addMixedValues(groupIds, vector, null, rowCount);
             return;
         }
         long[] values = longs.values();
@@ -266,21 +277,27 @@ addMixedValues(groupIds, vector, null, rowCount);
     long getCount(int groupId) {
         Remainder remainder = remainders.findState(groupId);
         long count = cells[2 * groupId + 1] + (remainder == null ? 0 : remainder.count);
-for (ExactSumAccumulator other : otherScales) {count += other == null ? 0 : other.getCount(groupId);}
-return count;
+        for (ExactSumAccumulator other : otherScales) {
+            count += other == null ? 0 : other.getCount(groupId);
+        }
+        return count;
     }
 
     /** Returns the sum, or null if the group has no value. */
     @Nullable
     Numeric findSum(int groupId) {
         Remainder remainder = remainders.findState(groupId);
-Numeric sum = addSums(cells[2 * groupId + 1] == 0 ? null : toNumeric(cells[2 * groupId]), remainder == null ? null : remainder.sum);
-for (ExactSumAccumulator other : otherScales) {sum = other == null ? sum : addSums(sum, other.findSum(groupId));}
-return sum;
-}
+        Numeric sum = addSums(
+                cells[2 * groupId + 1] == 0 ? null : toNumeric(cells[2 * groupId]),
+                remainder == null ? null : remainder.sum);
+        for (ExactSumAccumulator other : otherScales) {
+            sum = other == null ? sum : addSums(sum, other.findSum(groupId));
+        }
+        return sum;
+    }
 
-private static @Nullable Numeric addSums(@Nullable Numeric left, @Nullable Numeric right) {
-return left == null ? right : right == null ? left : left.add(right);
+    private static @Nullable Numeric addSums(@Nullable Numeric left, @Nullable Numeric right) {
+        return left == null ? right : right == null ? left : left.add(right);
     }
 
     @Override
@@ -296,11 +313,15 @@ return left == null ? right : right == null ? left : left.add(right);
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
         remainingMagnitude = 0;
         long[] counts = ((LongVector) states[1]).values();
-if (!(states[0] instanceof LongVector sums) || !acceptScale(sums, rowCount)) {
-addMixedValues(groupIds, states[0], counts, rowCount);
-return;
-}
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { if (counts[rowIndex] > 0) {addLong(groupIds[rowIndex], sums.values()[rowIndex], counts[rowIndex], true);} }
+        if (!(states[0] instanceof LongVector sums) || !acceptScale(sums, rowCount)) {
+            addMixedValues(groupIds, states[0], counts, rowCount);
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (counts[rowIndex] > 0) {
+                addLong(groupIds[rowIndex], sums.values()[rowIndex], counts[rowIndex], true);
+            }
+        }
     }
 
     @Override
@@ -308,13 +329,15 @@ for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { if (counts[rowIndex] >
         if (!isAverage) {
             return readSums(firstGroupId, count, resultType);
         }
-QuotientBuilder averages = new QuotientBuilder(count);
-for (int groupId = firstGroupId; groupId < firstGroupId + count; groupId++) {
-if (!hasOnlyLongSums() || !averages.tryAppendQuotient(cells[2 * groupId], scale, cells[2 * groupId + 1], 0)) {
-Numeric sum = findSum(groupId);
-averages.appendValue(sum == null ? null : sum.divide(Numeric.of(getCount(groupId))));
-}}
-return averages.build();
+        QuotientBuilder averages = new QuotientBuilder(count);
+        for (int groupId = firstGroupId; groupId < firstGroupId + count; groupId++) {
+            if (!hasOnlyLongSums()
+                    || !averages.tryAppendQuotient(cells[2 * groupId], scale, cells[2 * groupId + 1], 0)) {
+                Numeric sum = findSum(groupId);
+                averages.appendValue(sum == null ? null : sum.divide(Numeric.of(getCount(groupId))));
+            }
+        }
+        return averages.build();
     }
 
     private ColumnVector readSums(int firstGroupId, int count, DataType type) {
@@ -351,7 +374,9 @@ return averages.build();
     @Override
     public long getRetainedBytes() {
         long byteCount = (long) cells.length * Long.BYTES + remainders.getRetainedBytes();
-for (ExactSumAccumulator other : otherScales) {byteCount += other == null ? 0 : other.getRetainedBytes();}
-return byteCount;
+        for (ExactSumAccumulator other : otherScales) {
+            byteCount += other == null ? 0 : other.getRetainedBytes();
+        }
+        return byteCount;
     }
 }

@@ -1,12 +1,10 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import java.util.Arrays;
@@ -66,8 +64,7 @@ final class ExtremumAccumulator implements Accumulator {
         // PostgreSQL keeps the last of equal values, which matters if they can differ, as 1.0 and 1.00 do.
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             ColumnVector current = others.findState(groupIds[rowIndex]);
-            if (!vector.isNull(rowIndex)
-                    && (current == null || compareExtremes(vector, rowIndex, current) >= 0)) {
+            if (!vector.isNull(rowIndex) && (current == null || compareExtremes(vector, rowIndex, current) >= 0)) {
                 replaceOther(groupIds[rowIndex], vector, rowIndex);
             }
         }

@@ -39,7 +39,7 @@ final class GroupTable {
     private static final class Workspace {
         int[][] codes = {};
         long[] hashes = {};
-int[] newRows = {};
+        int[] newRows = {};
         /** Keeps the compiler from removing the loads that only fill the cache. */
         @SuppressWarnings("UnusedVariable")
         long prefetchedBits;
@@ -47,7 +47,7 @@ int[] newRows = {};
         void reserve(int columnCount, int rowCount) {
             if (codes.length < columnCount || hashes.length < rowCount) {
                 hashes = GroupArrays.ensureLength(hashes, rowCount);
-newRows = new int[hashes.length];
+                newRows = new int[hashes.length];
                 codes = new int[Math.max(codes.length, columnCount)][hashes.length];
             }
         }
@@ -63,14 +63,16 @@ newRows = new int[hashes.length];
         return groupCount;
     }
 
-/** Removes all groups, and expects about as many again. */
-void clear() {
-expectedGroupCount = groupCount;
-groupCount = 0;
-ranges = null;
-Arrays.fill(hashSlots, 0);
-for (KeyColumn column : columns) {column.clear();}
-}
+    /** Removes all groups, and expects about as many again. */
+    void clear() {
+        expectedGroupCount = groupCount;
+        groupCount = 0;
+        ranges = null;
+        Arrays.fill(hashSlots, 0);
+        for (KeyColumn column : columns) {
+            column.clear();
+        }
+    }
 
     /** Stores the group id of each row in {@code groupIds}, and creates the groups that are new. */
     void assignGroups(ColumnVector[] keys, int rowCount, int[] groupIds) {
@@ -154,7 +156,9 @@ for (KeyColumn column : columns) {column.clear();}
         }
         // An existing direct index is kept for longer, so that the table does not alternate between the two.
         long slotsPerGroup = ranges == null ? DIRECT_SLOTS_PER_GROUP : 3 * DIRECT_SLOTS_PER_GROUP;
-        if (slotCount <= Math.clamp(slotsPerGroup * Math.max(groupCount, expectedGroupCount), MIN_DIRECT_LIMIT, MAX_DIRECT_LIMIT)) {
+        if (slotCount
+                <= Math.clamp(
+                        slotsPerGroup * Math.max(groupCount, expectedGroupCount), MIN_DIRECT_LIMIT, MAX_DIRECT_LIMIT)) {
             buildDirectIndex(required, (int) slotCount);
         } else {
             buildHashTable(Math.max(expectedGroupCount, groupCount + rowCount));
@@ -185,19 +189,19 @@ for (KeyColumn column : columns) {column.clear();}
             appendDigits(inputs[index], (int) keyRanges[index].minimum() - 1, radix, rowCount, groupIds);
         }
         int rowIndex = replacePositions(directSlots, groupIds, 0, rowCount);
-int[] slots = directSlots;
-int newCount = 0;
-// This loop has no branch on whether a group is new, which would often be mispredicted.
-for (; rowIndex < rowCount; rowIndex++) {
-int slot = slots[groupIds[rowIndex]];
-int newMask = (slot - 1) >> (Integer.SIZE - 1);
-newRows[newCount] = rowIndex;
-newCount -= newMask;
-slot |= (groupCount + newCount) & newMask;
-slots[groupIds[rowIndex]] = slot;
-groupIds[rowIndex] = slot - 1;
-}
-addGroups(inputs, newRows, newCount);
+        int[] slots = directSlots;
+        int newCount = 0;
+        // This loop has no branch on whether a group is new, which would often be mispredicted.
+        for (; rowIndex < rowCount; rowIndex++) {
+            int slot = slots[groupIds[rowIndex]];
+            int newMask = (slot - 1) >> (Integer.SIZE - 1);
+            newRows[newCount] = rowIndex;
+            newCount -= newMask;
+            slot |= (groupCount + newCount) & newMask;
+            slots[groupIds[rowIndex]] = slot;
+            groupIds[rowIndex] = slot - 1;
+        }
+        addGroups(inputs, newRows, newCount);
     }
 
     /** Appends each row's {@code key - origin}, or 0 for null, to its position as a digit in {@code radix}. */
@@ -278,43 +282,44 @@ addGroups(inputs, newRows, newCount);
             }
             workspace.prefetchedBits |= bits;
         }
-addGroups(inputs, workspace.newRows, assignByHashAlone(hashes, rowCount, groupIds, workspace.newRows));
-for (int index = 0; index < columns.length; index++) {
-if (!columns[index].matchesGroups(groupIds, inputs[index], rowCount)) {
-assignByKey(inputs, hashes, rowCount, groupIds);
-return;
-}}
-}
+        addGroups(inputs, workspace.newRows, assignByHashAlone(hashes, rowCount, groupIds, workspace.newRows));
+        for (int index = 0; index < columns.length; index++) {
+            if (!columns[index].matchesGroups(groupIds, inputs[index], rowCount)) {
+                assignByKey(inputs, hashes, rowCount, groupIds);
+                return;
+            }
+        }
+    }
 
-/** Assumes that equal hashes have equal keys, so that keys are compared a column at a time. Returns the number of new groups. */
-private int assignByHashAlone(long[] hashes, int rowCount, int[] groupIds, int[] newRows) {
-long[] slots = hashSlots;
-int mask = slots.length - 1;
-int firstGroupId = groupCount;
-int newCount = 0;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-long tag = hashes[rowIndex] << Integer.SIZE;
-int slotIndex = (int) hashes[rowIndex] & mask;
-long slot = slots[slotIndex];
-// The product is 0 for an empty slot and for one with this hash, so both take the same branch.
-while (((slot ^ tag) >>> Integer.SIZE) * (int) slot != 0) {
-slotIndex = (slotIndex + 1) & mask;
-slot = slots[slotIndex];
-}
-int newMask = ((int) slot - 1) >> (Integer.SIZE - 1);
-newRows[newCount] = rowIndex;
-newCount -= newMask;
-int groupNumber = (int) slot | ((firstGroupId + newCount) & newMask);
-slots[slotIndex] = tag | groupNumber;
-groupIds[rowIndex] = groupNumber - 1;
-}
-return newCount;
-}
+    /** Assumes that equal hashes have equal keys, so that keys are compared a column at a time. Returns the number of new groups. */
+    private int assignByHashAlone(long[] hashes, int rowCount, int[] groupIds, int[] newRows) {
+        long[] slots = hashSlots;
+        int mask = slots.length - 1;
+        int firstGroupId = groupCount;
+        int newCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long tag = hashes[rowIndex] << Integer.SIZE;
+            int slotIndex = (int) hashes[rowIndex] & mask;
+            long slot = slots[slotIndex];
+            // The product is 0 for an empty slot and for one with this hash, so both take the same branch.
+            while (((slot ^ tag) >>> Integer.SIZE) * (int) slot != 0) {
+                slotIndex = (slotIndex + 1) & mask;
+                slot = slots[slotIndex];
+            }
+            int newMask = ((int) slot - 1) >> (Integer.SIZE - 1);
+            newRows[newCount] = rowIndex;
+            newCount -= newMask;
+            int groupNumber = (int) slot | ((firstGroupId + newCount) & newMask);
+            slots[slotIndex] = tag | groupNumber;
+            groupIds[rowIndex] = groupNumber - 1;
+        }
+        return newCount;
+    }
 
-/** Repeats the lookup of a batch in which different keys have the same hash. */
-private void assignByKey(Input[] inputs, long[] hashes, int rowCount, int[] groupIds) {
-long[] slots = hashSlots;
-int mask = slots.length - 1;
+    /** Repeats the lookup of a batch in which different keys have the same hash. */
+    private void assignByKey(Input[] inputs, long[] hashes, int rowCount, int[] groupIds) {
+        long[] slots = hashSlots;
+        int mask = slots.length - 1;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int hash = (int) hashes[rowIndex];
             int slotIndex = hash & mask;
@@ -326,7 +331,7 @@ int mask = slots.length - 1;
             }
             if (slot == 0) {
                 addGroups(inputs, new int[] {rowIndex}, 1);
-slot = (long) hash << Integer.SIZE | groupCount;
+                slot = (long) hash << Integer.SIZE | groupCount;
                 slots[slotIndex] = slot;
             }
             groupIds[rowIndex] = (int) slot - 1;
@@ -345,8 +350,10 @@ slot = (long) hash << Integer.SIZE | groupCount;
         return true;
     }
 
-private void addGroups(Input[] inputs, int[] rowIndexes, int count) {
-for (int index = 0; count > 0 && index < columns.length; index++) {columns[index].addGroups(groupCount, inputs[index], rowIndexes, count);}
-groupCount += count;
+    private void addGroups(Input[] inputs, int[] rowIndexes, int count) {
+        for (int index = 0; count > 0 && index < columns.length; index++) {
+            columns[index].addGroups(groupCount, inputs[index], rowIndexes, count);
+        }
+        groupCount += count;
     }
 }

@@ -1,19 +1,16 @@
 package io.livemirror.execution.aggregate;
 
-import java.io.Writer;
-import io.livemirror.execution.operator.PartitionedRows;
-import io.livemirror.execution.operator.KeyColumns;
-import java.util.function.Supplier;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
+import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.PartitionedRows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +24,10 @@ final class HashAggregation implements BlockingOperator {
     private static final int INITIAL_GROUP_LIMIT = 30_000;
 
     private static final int MAX_GROUP_LIMIT = 64 * INITIAL_GROUP_LIMIT;
-/** A table that removes a smaller fraction of the rows is not worth its cost, although they would cross the network. */
-private static final double MIN_PARTIAL_REDUCTION = 0.25;
-/** The same for a table whose output stays on this node, and for the merge of a partial step's partitions. */
-private static final double MIN_REDUCTION = 0.5;
+    /** A table that removes a smaller fraction of the rows is not worth its cost, although they would cross the network. */
+    private static final double MIN_PARTIAL_REDUCTION = 0.25;
+    /** The same for a table whose output stays on this node, and for the merge of a partial step's partitions. */
+    private static final double MIN_REDUCTION = 0.5;
 
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 20_000;
     /** Smaller tables are not reserved, so that they need no atomic operation and never have to spill. */
@@ -38,7 +35,7 @@ private static final double MIN_REDUCTION = 0.5;
     /** The memory of a table, relative to the bytes of its rows if all keys are distinct. */
     private static final int TABLE_EXPANSION_FACTOR = 3;
 
-private static final int MAX_REUSED_TABLE_BYTES = 8 << 20;
+    private static final int MAX_REUSED_TABLE_BYTES = 8 << 20;
     private static final int MAX_PARTITION_LEVEL = 3;
     private static final String PURPOSE = "an aggregation";
 
@@ -48,25 +45,33 @@ private static final int MAX_REUSED_TABLE_BYTES = 8 << 20;
     private final boolean hasMergeableStates;
     private final OperatorContext context;
     private final List<ThreadSink> sinks = new ArrayList<>();
-private final KeySample sample = new KeySample();
-/** The keys of the rows that leave the threads: states, or input rows if those cannot be merged. */
-private final KeyColumns partitionKeys;
-private final @Nullable Supplier<BatchSink> earlySinks;
+    private final KeySample sample = new KeySample();
+    /** The keys of the rows that leave the threads: states, or input rows if those cannot be merged. */
+    private final KeyColumns partitionKeys;
+
+    private final @Nullable Supplier<BatchSink> earlySinks;
     private @Nullable PartitionedRows partitions;
 
     HashAggregation(AggregateLayout layout, boolean readsStates, boolean writesStates, OperatorContext context) {
-this(layout, readsStates, writesStates, context, null);
-}
+        this(layout, readsStates, writesStates, context, null);
+    }
 
-/** {@code earlySinks} may receive states before the input has ended. */
-HashAggregation(AggregateLayout layout, boolean readsStates, boolean writesStates, OperatorContext context, @Nullable Supplier<BatchSink> earlySinks) {
-this.earlySinks = writesStates ? earlySinks : null;
+    /** {@code earlySinks} may receive states before the input has ended. */
+    HashAggregation(
+            AggregateLayout layout,
+            boolean readsStates,
+            boolean writesStates,
+            OperatorContext context,
+            @Nullable Supplier<BatchSink> earlySinks) {
+        this.earlySinks = writesStates ? earlySinks : null;
         this.layout = layout;
         this.readsStates = readsStates;
         this.writesStates = writesStates;
         this.context = context;
         hasMergeableStates = layout.hasMergeableStates();
-partitionKeys = hasMergeableStates ? KeyColumns.ofAllColumns(layout.getKeyTypes()) : KeyColumns.ofInput(layout.inputTypes(), layout.groupColumns());
+        partitionKeys = hasMergeableStates
+                ? KeyColumns.ofAllColumns(layout.getKeyTypes())
+                : KeyColumns.ofInput(layout.inputTypes(), layout.groupColumns());
     }
 
     @Override
@@ -84,7 +89,7 @@ partitionKeys = hasMergeableStates ? KeyColumns.ofAllColumns(layout.getKeyTypes(
         }
         if (partitions != null || mergedGroupCount > MAX_SERIAL_MERGE_GROUP_COUNT) {
             context.runInParallel(sinks.size(), index -> sinks.get(index).releaseRows());
-return createPartitionSource(getPartitions());
+            return createPartitionSource(getPartitions());
         }
         Aggregator merged = sinks.isEmpty() ? new Aggregator(layout) : sinks.getFirst().aggregator;
         // Without mergeable states, any row would have created the partitions.
@@ -96,28 +101,32 @@ return createPartitionSource(getPartitions());
                 (batchIndex, sink) -> sink.accept(merged.readOutput(batchIndex, writesStates)));
     }
 
-private MorselSource createPartitionSource(PartitionedRows rows) {
-// Without group columns there is a result even if there is no row.
-List<Integer> indexes = layout.groupColumns().isEmpty() ? List.of(0) : rows.listPartitionsBySize();
-if (writesStates && sample.estimateRepeatedFraction() < MIN_PARTIAL_REDUCTION) {
-return MorselSource.ofReader(indexes.size(), (rank, sink) -> rows.readPartition(indexes.get(rank), sink::accept));
-}
-return new MorselSource() {
-@Override
-public int getMorselCount() {return indexes.size();}
+    private MorselSource createPartitionSource(PartitionedRows rows) {
+        // Without group columns there is a result even if there is no row.
+        List<Integer> indexes = layout.groupColumns().isEmpty() ? List.of(0) : rows.listPartitionsBySize();
+        if (writesStates && sample.estimateRepeatedFraction() < MIN_PARTIAL_REDUCTION) {
+            return MorselSource.ofReader(
+                    indexes.size(), (rank, sink) -> rows.readPartition(indexes.get(rank), sink::accept));
+        }
+        return new MorselSource() {
+            @Override
+            public int getMorselCount() {
+                return indexes.size();
+            }
 
-@Override
-public Reader createReader() {
-PartitionMerger merger = new PartitionMerger();
-return (rank, sink) -> merger.aggregatePartition(rows, indexes.get(rank), sink);
-}
-};
-}
+            @Override
+            public Reader createReader() {
+                PartitionMerger merger = new PartitionMerger();
+                return (rank, sink) -> merger.aggregatePartition(rows, indexes.get(rank), sink);
+            }
+        };
+    }
 
-private synchronized PartitionedRows getPartitions() {
-if (partitions == null) {
-partitions = new PartitionedRows(hasMergeableStates ? layout.getStateTypes() : layout.inputTypes(), partitionKeys, context);
-}
+    private synchronized PartitionedRows getPartitions() {
+        if (partitions == null) {
+            partitions = new PartitionedRows(
+                    hasMergeableStates ? layout.getStateTypes() : layout.inputTypes(), partitionKeys, context);
+        }
         return partitions;
     }
 
@@ -126,128 +135,168 @@ partitions = new PartitionedRows(hasMergeableStates ? layout.getStateTypes() : l
         return byteCount < MIN_RESERVED_BYTES ? 0 : byteCount;
     }
 
-/** One thread's table for the partitions that it merges. Its arrays stay in the cache from one to the next. */
-private final class PartitionMerger {
-private final MemoryReservation reservation = context.createReservation();
-private Aggregator aggregator = new Aggregator(layout);
+    /** One thread's table for the partitions that it merges. Its arrays stay in the cache from one to the next. */
+    private final class PartitionMerger {
+        private final MemoryReservation reservation = context.createReservation();
+        private Aggregator aggregator = new Aggregator(layout);
 
-void aggregatePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
-long tableBytes = rows.estimateBytes(partitionIndex) * TABLE_EXPANSION_FACTOR;
-if (tableBytes > Math.max(MIN_RESERVED_BYTES, reservation.getLimitBytes() / 3 / context.getParallelism())
- && !layout.groupColumns().isEmpty() && rows.getLevel() < MAX_PARTITION_LEVEL && (rows.getLevel() == 0 || rows.listPartitionsBySize().size() > 1)) {
-dividePartition(rows, partitionIndex, output);
-return;
-}
-rows.readPartition(partitionIndex, batch -> {
-if (hasMergeableStates) {aggregator.mergeStates(batch);} else {aggregator.addRows(batch);}
-reservation.resize(computeReservedBytes(aggregator), PURPOSE);
-});
-aggregator.writeOutput(writesStates, output::accept);
-if (aggregator.getRetainedBytes() > MAX_REUSED_TABLE_BYTES) {aggregator = new Aggregator(layout);} else {aggregator.clear();}
-reservation.resize(computeReservedBytes(aggregator), PURPOSE);
-}
+        void aggregatePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
+            long tableBytes = rows.estimateBytes(partitionIndex) * TABLE_EXPANSION_FACTOR;
+            if (tableBytes > Math.max(MIN_RESERVED_BYTES, reservation.getLimitBytes() / 3 / context.getParallelism())
+                    && !layout.groupColumns().isEmpty()
+                    && rows.getLevel() < MAX_PARTITION_LEVEL
+                    && (rows.getLevel() == 0 || rows.listPartitionsBySize().size() > 1)) {
+                dividePartition(rows, partitionIndex, output);
+                return;
+            }
+            rows.readPartition(partitionIndex, batch -> {
+                if (hasMergeableStates) {
+                    aggregator.mergeStates(batch);
+                } else {
+                    aggregator.addRows(batch);
+                }
+                reservation.resize(computeReservedBytes(aggregator), PURPOSE);
+            });
+            aggregator.writeOutput(writesStates, output::accept);
+            if (aggregator.getRetainedBytes() > MAX_REUSED_TABLE_BYTES) {
+                aggregator = new Aggregator(layout);
+            } else {
+                aggregator.clear();
+            }
+            reservation.resize(computeReservedBytes(aggregator), PURPOSE);
+        }
 
-private void dividePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
-try (PartitionedRows parts = rows.createNextLevel()) {
-BatchSink writer = parts.createWriter();
-rows.readPartition(partitionIndex, writer::accept);
-writer.finish();
-parts.listPartitionsBySize().forEach(partIndex -> aggregatePartition(parts, partIndex, output));
-}
-}
-}
+        private void dividePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
+            try (PartitionedRows parts = rows.createNextLevel()) {
+                BatchSink writer = parts.createWriter();
+                rows.readPartition(partitionIndex, writer::accept);
+                writer.finish();
+                parts.listPartitionsBySize().forEach(partIndex -> aggregatePartition(parts, partIndex, output));
+            }
+        }
+    }
 
-/** One thread's table, and its buffers for the partitions. */
-private final class ThreadSink implements BatchSink {
-private Aggregator aggregator = new Aggregator(layout);
-private long outputRowCount;
-private long tableRowCount;
-private boolean bypassesTable;
-private boolean isFinished;
-private int groupLimit = INITIAL_GROUP_LIMIT;
-private @Nullable MemoryReservation reservation;
-private PartitionedRows.@Nullable Writer writer;
-private @Nullable BatchSink earlySink;
+    /** One thread's table, and its buffers for the partitions. */
+    private final class ThreadSink implements BatchSink {
+        private Aggregator aggregator = new Aggregator(layout);
+        private long outputRowCount;
+        private long tableRowCount;
+        private boolean bypassesTable;
+        private boolean isFinished;
+        private int groupLimit = INITIAL_GROUP_LIMIT;
+        private @Nullable MemoryReservation reservation;
+        private PartitionedRows.@Nullable Writer writer;
+        private @Nullable BatchSink earlySink;
 
-@Override
-public void accept(Batch batch) {
-if (!hasMergeableStates) {
-getWriter().accept(batch);
-return;
-}
-if (bypassesTable) {
-outputStates(readsStates ? batch : aggregator.convertToStates(batch));
-bypassesTable = !tryGrowLimit();
-return;
-}
-tableRowCount += batch.rowCount();
-if (readsStates) {aggregator.mergeStates(batch);} else {aggregator.addRows(batch);}
-if (layout.groupColumns().isEmpty()) {return;}
-if (!tryReserve()) {
-releaseTable();
-} else if (aggregator.getGroupCount() > groupLimit && !tryGrowLimit()) {
-double reduction = 1 - aggregator.getGroupCount() / (double) tableRowCount;
-bypassesTable = reduction < (writesStates ? MIN_PARTIAL_REDUCTION : MIN_REDUCTION);
-if (bypassesTable) {releaseTable();} else {
-outputTable();
-aggregator.clear();
-}
-}
-}
+        @Override
+        public void accept(Batch batch) {
+            if (!hasMergeableStates) {
+                getWriter().accept(batch);
+                return;
+            }
+            if (bypassesTable) {
+                outputStates(readsStates ? batch : aggregator.convertToStates(batch));
+                bypassesTable = !tryGrowLimit();
+                return;
+            }
+            tableRowCount += batch.rowCount();
+            if (readsStates) {
+                aggregator.mergeStates(batch);
+            } else {
+                aggregator.addRows(batch);
+            }
+            if (layout.groupColumns().isEmpty()) {
+                return;
+            }
+            if (!tryReserve()) {
+                releaseTable();
+            } else if (aggregator.getGroupCount() > groupLimit && !tryGrowLimit()) {
+                double reduction = 1 - aggregator.getGroupCount() / (double) tableRowCount;
+                bypassesTable = reduction < (writesStates ? MIN_PARTIAL_REDUCTION : MIN_REDUCTION);
+                if (bypassesTable) {
+                    releaseTable();
+                } else {
+                    outputTable();
+                    aggregator.clear();
+                }
+            }
+        }
 
-/** A table of all groups pays off once this thread alone has output each of them twice, on average. */
-private boolean tryGrowLimit() {
-long groupCount = sample.estimateDistinctCount();
-boolean grows = groupCount > groupLimit / 2 && groupLimit < MAX_GROUP_LIMIT && groupCount < MAX_GROUP_LIMIT && outputRowCount > 2 * groupCount;
-groupLimit = grows ? (int) Math.min(2 * groupCount, MAX_GROUP_LIMIT) : groupLimit;
-return grows;
-}
+        /** A table of all groups pays off once this thread alone has output each of them twice, on average. */
+        private boolean tryGrowLimit() {
+            long groupCount = sample.estimateDistinctCount();
+            boolean grows = groupCount > groupLimit / 2
+                    && groupLimit < MAX_GROUP_LIMIT
+                    && groupCount < MAX_GROUP_LIMIT
+                    && outputRowCount > 2 * groupCount;
+            groupLimit = grows ? (int) Math.min(2 * groupCount, MAX_GROUP_LIMIT) : groupLimit;
+            return grows;
+        }
 
-@Override
-public void finish() {
-if (writer != null || earlySink != null) {releaseRows();}
-if (earlySink != null) {earlySink.finish();}
-isFinished = true;
-}
+        @Override
+        public void finish() {
+            if (writer != null || earlySink != null) {
+                releaseRows();
+            }
+            if (earlySink != null) {
+                earlySink.finish();
+            }
+            isFinished = true;
+        }
 
-private boolean tryReserve() {
-long byteCount = computeReservedBytes(aggregator);
-if (byteCount == 0) {return true;}
-if (reservation == null) {reservation = context.createReservation();}
-return reservation.tryResize(byteCount);
-}
+        private boolean tryReserve() {
+            long byteCount = computeReservedBytes(aggregator);
+            if (byteCount == 0) {
+                return true;
+            }
+            if (reservation == null) {
+                reservation = context.createReservation();
+            }
+            return reservation.tryResize(byteCount);
+        }
 
-private PartitionedRows.Writer getWriter() {
-if (writer == null) {writer = getPartitions().createWriter();}
-return writer;
-}
+        private PartitionedRows.Writer getWriter() {
+            if (writer == null) {
+                writer = getPartitions().createWriter();
+            }
+            return writer;
+        }
 
-private void outputStates(Batch states) {
-long[] hashes = partitionKeys.computeHashes(states);
-sample.addRows(hashes, hashes.length);
-outputRowCount += hashes.length;
-if (earlySinks == null || isFinished || writer != null || sample.estimateRepeatedFraction() > MIN_REDUCTION) {
-getWriter().appendRows(states, hashes);
-} else {
-earlySink = earlySink == null ? earlySinks.get() : earlySink;
-earlySink.accept(states);
-}
-}
+        private void outputStates(Batch states) {
+            long[] hashes = partitionKeys.computeHashes(states);
+            sample.addRows(hashes, hashes.length);
+            outputRowCount += hashes.length;
+            if (earlySinks == null
+                    || isFinished
+                    || writer != null
+                    || sample.estimateRepeatedFraction() > MIN_REDUCTION) {
+                getWriter().appendRows(states, hashes);
+            } else {
+                earlySink = earlySink == null ? earlySinks.get() : earlySink;
+                earlySink.accept(states);
+            }
+        }
 
-private void outputTable() {
-aggregator.writeOutput(true, this::outputStates);
-tableRowCount = 0;
-}
+        private void outputTable() {
+            aggregator.writeOutput(true, this::outputStates);
+            tableRowCount = 0;
+        }
 
-private void releaseTable() {
-if (hasMergeableStates && aggregator.getGroupCount() > 0) {outputTable();}
-aggregator = new Aggregator(layout);
-if (reservation != null) {reservation.tryResize(0);}
-}
+        private void releaseTable() {
+            if (hasMergeableStates && aggregator.getGroupCount() > 0) {
+                outputTable();
+            }
+            aggregator = new Aggregator(layout);
+            if (reservation != null) {
+                reservation.tryResize(0);
+            }
+        }
 
-void releaseRows() {
-releaseTable();
-if (writer != null) {writer.finish();}
-}
-}
+        void releaseRows() {
+            releaseTable();
+            if (writer != null) {
+                writer.finish();
+            }
+        }
+    }
 }

@@ -1,11 +1,10 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -13,7 +12,6 @@ import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +25,10 @@ final class KeyColumn {
     /** Each group's first value, if equal values can differ, as 1.0 and 1.00 do. */
     private final @Nullable VectorBuilder representatives;
 
-/** The number of strings that the interner held before it was last cleared. */
-private int expectedStringCount;
-private long[] groupKeys = {};
+    /** The number of strings that the interner held before it was last cleared. */
+    private int expectedStringCount;
+
+    private long[] groupKeys = {};
     private boolean @Nullable [] groupNulls;
 
     /** The keys of one batch. Strings have {@code codes}, in which null is -1; other types have {@code longs}. */
@@ -45,9 +44,7 @@ private long[] groupKeys = {};
 
     KeyColumn(DataType type) {
         this.type = ValueOrder.getEqualityType(type);
-        interner = type.getPhysicalType() == PhysicalType.LONG
-                ? null
-                : new StringInterner(0);
+        interner = type.getPhysicalType() == PhysicalType.LONG ? null : new StringInterner(0);
         representatives = ValueOrder.isIdentity(this.type) ? null : new VectorBuilder(type);
     }
 
@@ -57,29 +54,34 @@ private long[] groupKeys = {};
             LongVector keys = (LongVector) ValueOrder.toKeyVector(type, vector, rowCount);
             return new Input(vector, keys.values(), keys.nulls(), codeBuffer);
         }
-StringInterner strings = interner;
-if (type.kind() == TypeKind.NUMERIC) {
-LongVector keys = NumericVectors.toEqualityKeys(vector, rowCount, key -> strings.internValue(key, 0, key.length));
-return new Input(vector, keys.values(), keys.nulls(), codeBuffer);
-}
-strings.internRows(ValueOrder.toKeyVector(type, vector, rowCount), rowCount, codeBuffer);
-return new Input(vector, null, null, codeBuffer);
-}
+        StringInterner strings = interner;
+        if (type.kind() == TypeKind.NUMERIC) {
+            LongVector keys =
+                    NumericVectors.toEqualityKeys(vector, rowCount, key -> strings.internValue(key, 0, key.length));
+            return new Input(vector, keys.values(), keys.nulls(), codeBuffer);
+        }
+        strings.internRows(ValueOrder.toKeyVector(type, vector, rowCount), rowCount, codeBuffer);
+        return new Input(vector, null, null, codeBuffer);
+    }
 
-void clear() {
-groupNulls = null;
-if (interner != null) {
-expectedStringCount = interner.getSize();
-interner.clear();
-}
-if (representatives != null) {representatives.clear();}
-}
+    void clear() {
+        groupNulls = null;
+        if (interner != null) {
+            expectedStringCount = interner.getSize();
+            interner.clear();
+        }
+        if (representatives != null) {
+            representatives.clear();
+        }
+    }
 
     /** Returns bounds of the keys of a batch, including those that its null rows happen to hold. */
     KeyRange findRange(Input input, int rowCount) {
         long[] longs = input.longs;
         if (longs == null) {
-            return new KeyRange(StringInterner.NULL_CODE, interner == null ? 0 : Math.max(expectedStringCount, interner.getSize()) - 1L);
+            return new KeyRange(
+                    StringInterner.NULL_CODE,
+                    interner == null ? 0 : Math.max(expectedStringCount, interner.getSize()) - 1L);
         }
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
@@ -103,28 +105,36 @@ if (representatives != null) {representatives.clear();}
         return new KeyRange(minimum, maximum);
     }
 
-/** Appends the keys of the first {@code count} of {@code rowIndexes} as those of the groups from {@code firstGroupId}. */
-void addGroups(int firstGroupId, Input input, int[] rowIndexes, int count) {
-groupKeys = GroupArrays.ensureLength(groupKeys, (long) firstGroupId + count);
-long[] keys = groupKeys;
-for (int index = 0; index < count; index++) { keys[firstGroupId + index] = input.getKey(rowIndexes[index]); }
-if (groupNulls != null || input.nulls != null) {
-groupNulls = GroupArrays.ensureLength(groupNulls == null ? new boolean[0] : groupNulls, keys.length);
-for (int index = 0; index < count; index++) { groupNulls[firstGroupId + index] = input.isNull(rowIndexes[index]); }
-}
-if (representatives != null) { representatives.appendSelected(input.original, rowIndexes, 0, count); }
-}
+    /** Appends the keys of the first {@code count} of {@code rowIndexes} as those of the groups from {@code firstGroupId}. */
+    void addGroups(int firstGroupId, Input input, int[] rowIndexes, int count) {
+        groupKeys = GroupArrays.ensureLength(groupKeys, (long) firstGroupId + count);
+        long[] keys = groupKeys;
+        for (int index = 0; index < count; index++) {
+            keys[firstGroupId + index] = input.getKey(rowIndexes[index]);
+        }
+        if (groupNulls != null || input.nulls != null) {
+            groupNulls = GroupArrays.ensureLength(groupNulls == null ? new boolean[0] : groupNulls, keys.length);
+            for (int index = 0; index < count; index++) {
+                groupNulls[firstGroupId + index] = input.isNull(rowIndexes[index]);
+            }
+        }
+        if (representatives != null) {
+            representatives.appendSelected(input.original, rowIndexes, 0, count);
+        }
+    }
 
-/** Returns whether each row has the key of its group. */
-boolean matchesGroups(int[] groupIds, Input input, int rowCount) {
-long[] keys = groupKeys;
-long differences = 0;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { differences |= keys[groupIds[rowIndex]] ^ input.getKey(rowIndex); }
-for (int rowIndex = 0; (groupNulls != null || input.nulls != null) && rowIndex < rowCount; rowIndex++) {
-differences |= isGroupNull(groupIds[rowIndex]) == input.isNull(rowIndex) ? 0 : 1;
-}
-return differences == 0;
-}
+    /** Returns whether each row has the key of its group. */
+    boolean matchesGroups(int[] groupIds, Input input, int rowCount) {
+        long[] keys = groupKeys;
+        long differences = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            differences |= keys[groupIds[rowIndex]] ^ input.getKey(rowIndex);
+        }
+        for (int rowIndex = 0; (groupNulls != null || input.nulls != null) && rowIndex < rowCount; rowIndex++) {
+            differences |= isGroupNull(groupIds[rowIndex]) == input.isNull(rowIndex) ? 0 : 1;
+        }
+        return differences == 0;
+    }
 
     long getGroupKey(int groupId) {
         return groupKeys[groupId];

@@ -39,9 +39,11 @@ final class KeySample {
         return hash >>> (Long.SIZE - rateBitCount) == 0;
     }
 
-synchronized long estimateDistinctCount() {return (long) sampledHashes.size() << rateBitCount;}
+    synchronized long estimateDistinctCount() {
+        return (long) sampledHashes.size() << rateBitCount;
+    }
 
-synchronized double estimateRepeatedFraction() {
-return rowCount == 0 ? 0 : 1 - (double) estimateDistinctCount() / rowCount;
+    synchronized double estimateRepeatedFraction() {
+        return rowCount == 0 ? 0 : 1 - (double) estimateDistinctCount() / rowCount;
     }
 }

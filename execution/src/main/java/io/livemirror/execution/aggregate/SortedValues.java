@@ -1,12 +1,12 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.vector.Vectors;
-import io.livemirror.execution.operator.sort.RadixSorter;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.sort.RadixSorter;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +25,11 @@ final class SortedValues {
     SortedValues(DataType type, ColumnVector vector, long @Nullable [] weights, int rowCount) {
         this.type = type;
         this.vector = vector;
-        int[] rowIndexes = vector.nulls() == null ? Vectors.createRange(0, rowCount) : IntStream.range(0, rowCount)
-                .filter(rowIndex -> !vector.isNull(rowIndex))
-                .toArray();
+        int[] rowIndexes = vector.nulls() == null
+                ? Vectors.createRange(0, rowCount)
+                : IntStream.range(0, rowCount)
+                        .filter(rowIndex -> !vector.isNull(rowIndex))
+                        .toArray();
         runRows = new int[rowIndexes.length];
         runEnds = new long[rowIndexes.length];
         int[] runIndexes = vector instanceof LongVector longs ? rankLongs(longs, rowIndexes) : rankValues(rowIndexes);
@@ -40,17 +42,19 @@ final class SortedValues {
         }
     }
 
-/** Sorts {@code rowIndexes} by value. */
-private int[] rankLongs(LongVector longs, int[] rowIndexes) {
-long[] keys = new long[rowIndexes.length];
-for (int index = 0; index < keys.length; index++) { keys[index] = ValueOrder.toKeyLong(type, longs.values()[rowIndexes[index]]) ^ Long.MIN_VALUE; }
-new RadixSorter(keys, rowIndexes).sortRange(0, keys.length);
-int[] runIndexes = new int[keys.length];
-for (int index = 0; index < keys.length; index++) {
-runCount += index == 0 || keys[index - 1] != keys[index] ? 1 : 0;
-runIndexes[index] = runCount - 1;
-}
-return runIndexes;
+    /** Sorts {@code rowIndexes} by value. */
+    private int[] rankLongs(LongVector longs, int[] rowIndexes) {
+        long[] keys = new long[rowIndexes.length];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = ValueOrder.toKeyLong(type, longs.values()[rowIndexes[index]]) ^ Long.MIN_VALUE;
+        }
+        new RadixSorter(keys, rowIndexes).sortRange(0, keys.length);
+        int[] runIndexes = new int[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            runCount += index == 0 || keys[index - 1] != keys[index] ? 1 : 0;
+            runIndexes[index] = runCount - 1;
+        }
+        return runIndexes;
     }
 
     /** Sorts {@code rowIndexes} by value. */

@@ -1,15 +1,16 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.vector.Vectors;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.VectorBuilder;
-import io.livemirror.core.type.DataType;
-import java.util.stream.IntStream;
+import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
-import io.livemirror.core.vector.BytesVector;
-import io.livemirror.core.type.PhysicalType;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.core.type.ValueOrder;
+
 /** {@code min} and {@code max} of a type whose order is that of its bytes. */
 final class StringExtremumAccumulator implements Accumulator {
     private static final int ARRAY_HEADER_BYTES = 24;
@@ -50,14 +51,17 @@ final class StringExtremumAccumulator implements Accumulator {
     public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         BytesVector values = Vectors.toBytes(arguments[0], rowCount);
         return IntStream.range(0, rowCount)
-                .allMatch(rowIndex -> values.isNull(rowIndex) || compareWithExtremum(values, rowIndex, extrema[groupIds[rowIndex]]) < 0);
+                .allMatch(rowIndex -> values.isNull(rowIndex)
+                        || compareWithExtremum(values, rowIndex, extrema[groupIds[rowIndex]]) < 0);
     }
 
     private int compareWithExtremum(BytesVector values, int rowIndex, byte @Nullable [] extremum) {
         int start = values.starts()[rowIndex];
         return extremum == null
                 ? 1
-                : sign * Arrays.compareUnsigned(values.data(), start, start + values.lengths()[rowIndex], extremum, 0, extremum.length);
+                : sign
+                        * Arrays.compareUnsigned(
+                                values.data(), start, start + values.lengths()[rowIndex], extremum, 0, extremum.length);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
@@ -20,6 +19,7 @@ import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.ProjectSink;
 import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.operator.TableFunctionSink;
@@ -251,7 +251,8 @@ public final class PlanExecutor {
         List<ColumnFilter> filters = ColumnFilter.remapColumns(
                 run.filters(), column -> column < groupColumns.size() ? groupColumns.get(column) : -1);
         GroupLimit limit = findGroupLimit(aggregate);
-SinkPool sinks = new SinkPool(limit == null ? run.sinks() : StreamingSink.mapBatches(run.sinks(), limit::countOutput));
+        SinkPool sinks =
+                new SinkPool(limit == null ? run.sinks() : StreamingSink.mapBatches(run.sinks(), limit::countOutput));
         MorselSource result = null;
         // Cached partial results ignore the runtime filters, but cost far less than a filtered scan.
         if (!run.scope().sources().isEmpty() && run.scope().references().isEmpty()) {
@@ -265,8 +266,8 @@ SinkPool sinks = new SinkPool(limit == null ? run.sinks() : StreamingSink.mapBat
                             limit == null ? operator::createSink : () -> limit.sampleInput(operator.createSink()));
             result = operator.finishInput();
         }
-run.context().runPipeline(result, sinks);
-sinks.finishSinks(run.context());
+        run.context().runPipeline(result, sinks);
+        sinks.finishSinks(run.context());
     }
 
     private @Nullable GroupLimit findGroupLimit(Aggregate aggregate) {

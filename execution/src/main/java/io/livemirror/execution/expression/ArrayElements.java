@@ -1,10 +1,11 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.type.ArrayText;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.type.ArrayText;
-import io.livemirror.core.encoding.ByteArrays;
-import io.livemirror.core.vector.Batch;
+
 /** {@code unnest} of text arrays in their byte form, in which each element follows its length. The results share the bytes. */
 final class ArrayElements {
     private ArrayElements() {}

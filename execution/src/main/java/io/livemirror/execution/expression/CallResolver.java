@@ -84,6 +84,25 @@ final class CallResolver {
         return definition;
     }
 
+    /** Fails as PostgreSQL does if only the elements of a call such as array_replace have a type, and that is an array. */
+    private static void checkArrayTypeExists(List<ParameterType> parameters, List<DataType> argumentTypes) {
+        List<DataType> knownTypes = argumentTypes.stream()
+                .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                .distinct()
+                .toList();
+        int arrayIndex = parameters.indexOf(Polymorphic.ANYCOMPATIBLEARRAY);
+        if (arrayIndex >= 0
+                && parameters.contains(Polymorphic.ANYCOMPATIBLE)
+                && argumentTypes.get(arrayIndex).kind() == TypeKind.UNKNOWN
+                && knownTypes.size() == 1
+                && knownTypes.getFirst().kind() == TypeKind.ARRAY) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "could not find array type for data type "
+                            + knownTypes.getFirst().formatName());
+        }
+    }
+
     private static FunctionDefinition selectDefinition(String name, List<DataType> argumentTypes) {
         List<FunctionDefinition> overloads = FunctionRegistry.getOverloads(name);
         if (overloads.isEmpty() && PostgresNames.isFunction(name)) {
@@ -92,6 +111,9 @@ final class CallResolver {
         List<List<ParameterType>> candidates = overloads.stream()
                 .map(overload -> overload.signature().expandParameters(argumentTypes.size()))
                 .toList();
+        if (candidates.size() == 1 && candidates.getFirst().size() == argumentTypes.size()) {
+            checkArrayTypeExists(candidates.getFirst(), argumentTypes);
+        }
         FunctionDefinition definition =
                 overloads.get(OverloadResolver.selectCandidate(name, argumentTypes, candidates));
         if (definition.kernelFactory() == null && definition.rowGenerator() == null) {

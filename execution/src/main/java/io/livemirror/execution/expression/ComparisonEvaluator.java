@@ -1,8 +1,7 @@
 package io.livemirror.execution.expression;
 
-import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
@@ -77,9 +76,7 @@ final class ComparisonEvaluator implements Evaluator {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
                 results[rowIndex] =
-                        operator.acceptsOrder(NumericVectors.compareRows(left, rowIndex, right, rowIndex))
-                                ? 1
-                                : 0;
+                        operator.acceptsOrder(NumericVectors.compareRows(left, rowIndex, right, rowIndex)) ? 1 : 0;
             }
         }
         return results;

@@ -1,12 +1,12 @@
 package io.livemirror.execution.expression;
 
 import io.livemirror.core.thread.ThreadBudget;
-import io.livemirror.core.vector.Vectors;
-import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression.Call;
 import io.livemirror.execution.function.Arguments;
 import io.livemirror.execution.function.FunctionDefinition;
@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled call of a function that returns rows, such as {@code generate_series} or {@code jsonb_each}. */
 public final class SetReturningCall {
-private static final long TARGET_ARGUMENT_BYTES = 256 << 10;
+    private static final long TARGET_ARGUMENT_BYTES = 256 << 10;
 
     private final List<Column> columns;
     private final FunctionDefinition.RowGenerator generator;
     private final List<Evaluator> argumentEvaluators;
     private final Arguments arguments;
-private final boolean unnestsStrings;
-private int preferredRowCount = 1;
+    private final boolean unnestsStrings;
+    private int preferredRowCount = 1;
 
     public record Column(String name, DataType type) {}
 
@@ -39,7 +39,8 @@ private int preferredRowCount = 1;
                 .map(argument -> ExpressionCompiler.compile(argument, context))
                 .toList();
         arguments = new Arguments(call, context);
-unnestsStrings = call.name().equals("unnest") && columns.getFirst().type().kind() == TypeKind.TEXT;
+        unnestsStrings =
+                call.name().equals("unnest") && columns.getFirst().type().kind() == TypeKind.TEXT;
     }
 
     public static List<Column> getColumns(Call call) {
@@ -60,17 +61,23 @@ unnestsStrings = call.name().equals("unnest") && columns.getFirst().type().kind(
         void acceptResults(Batch results, int[] inputRows, long[] ordinals);
     }
 
-/** Returns how many input rows to pass next, so that their arguments, which can be large arrays, take little memory. */
-public int getPreferredRowCount() {return preferredRowCount;}
+    /** Returns how many input rows to pass next, so that their arguments, which can be large arrays, take little memory. */
+    public int getPreferredRowCount() {
+        return preferredRowCount;
+    }
 
     /** Passes the function's rows for all of {@code input} to {@code consumer}, in order and as they are computed. */
     public void evaluateRows(Batch input, ResultConsumer consumer) {
         ColumnVector[] vectors = argumentEvaluators.stream()
                 .map(evaluator -> evaluator.evaluate(input))
                 .toArray(ColumnVector[]::new);
-long argumentBytes = 1 + new Batch(vectors, input.rowCount()).measureBytes();
-preferredRowCount = Math.clamp(TARGET_ARGUMENT_BYTES * input.rowCount() / argumentBytes, 1, Math.min(2 * preferredRowCount, Batch.TARGET_ROW_COUNT));
-        if (unnestsStrings && ArrayElements.tryUnnest(Vectors.toBytes(vectors[0], input.rowCount()), input.rowCount(), consumer)) {
+        long argumentBytes = 1 + new Batch(vectors, input.rowCount()).measureBytes();
+        preferredRowCount = Math.clamp(
+                TARGET_ARGUMENT_BYTES * input.rowCount() / argumentBytes,
+                1,
+                Math.min(2 * preferredRowCount, Batch.TARGET_ROW_COUNT));
+        if (unnestsStrings
+                && ArrayElements.tryUnnest(Vectors.toBytes(vectors[0], input.rowCount()), input.rowCount(), consumer)) {
             return;
         }
         int[] inputRows = new int[Batch.TARGET_ROW_COUNT];
@@ -78,7 +85,9 @@ preferredRowCount = Math.clamp(TARGET_ARGUMENT_BYTES * input.rowCount() / argume
         List<@Nullable Object> collected = new ArrayList<>();
         for (int rowIndex = 0; rowIndex < input.rowCount(); rowIndex++) {
             ThreadBudget.checkCancellation();
-            Iterator<?> rows = arguments.loadRow(vectors, rowIndex) ? generator.generateRows(arguments) : Collections.emptyIterator();
+            Iterator<?> rows = arguments.loadRow(vectors, rowIndex)
+                    ? generator.generateRows(arguments)
+                    : Collections.emptyIterator();
             for (long ordinal = 1; rows.hasNext(); ordinal++) {
                 inputRows[collected.size()] = rowIndex;
                 ordinals[collected.size()] = ordinal;

@@ -1,9 +1,5 @@
 package io.livemirror.execution.function;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.livemirror.execution.function.regex.CharacterRules;
-import io.livemirror.execution.function.regex.Regex;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Interval;
@@ -18,15 +14,19 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.Call;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
+import io.livemirror.execution.function.regex.CharacterRules;
+import io.livemirror.execution.function.regex.Regex;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The boxed arguments of one row, with the call that they belong to. */
 public final class Arguments {
-private static final int MAX_CACHED_PATTERN_COUNT = 64;
-private static final int MAX_CACHED_PATTERN_BYTES = 2 << 20;
+    private static final int MAX_CACHED_PATTERN_COUNT = 64;
+    private static final int MAX_CACHED_PATTERN_BYTES = 2 << 20;
 
     private final Call call;
     private final EvaluationContext context;
@@ -63,7 +63,10 @@ private static final int MAX_CACHED_PATTERN_BYTES = 2 << 20;
         Regex regex = patterns.get(key);
         if (regex == null) {
             if (patterns.size() == MAX_CACHED_PATTERN_COUNT
-                    || patterns.values().stream().mapToLong(Regex::getRetainedBytes).sum() > MAX_CACHED_PATTERN_BYTES) {
+                    || patterns.values().stream()
+                                    .mapToLong(Regex::getRetainedBytes)
+                                    .sum()
+                            > MAX_CACHED_PATTERN_BYTES) {
                 patterns.clear();
             }
             regex = new Regex(pattern, flags, CharacterRules.fromType(getType(0)));

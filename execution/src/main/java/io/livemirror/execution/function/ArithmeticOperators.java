@@ -1,15 +1,15 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.type.QuotientBuilder;
-import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.QuotientBuilder;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.TypeNames;
 import io.livemirror.core.type.ValueValidator;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.Call;
@@ -253,7 +253,8 @@ final class ArithmeticOperators {
                 quotients.appendValue(null);
             } else if (!(arguments[0] instanceof LongVector left
                     && arguments[1] instanceof LongVector right
-                    && quotients.tryAppendQuotient(left.values()[row], left.scale(), right.values()[row], right.scale()))) {
+                    && quotients.tryAppendQuotient(
+                            left.values()[row], left.scale(), right.values()[row], right.scale()))) {
                 ThreadBudget.checkCancellation();
                 quotients.appendValue(Numeric.read(arguments[0], row).divide(Numeric.read(arguments[1], row)));
             }

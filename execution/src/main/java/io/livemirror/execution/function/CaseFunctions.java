@@ -1,15 +1,14 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.encoding.ByteArrays;
-import io.livemirror.core.thread.ThreadBudget;
-import java.nio.charset.StandardCharsets;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.util.ULocale;
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Utf8;
-import io.livemirror.core.vector.BytesVector;
 import io.livemirror.execution.function.regex.CharacterRules;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +37,15 @@ final class CaseFunctions {
                     : SliceKernels.fromWriter((data, start, end, output) -> {
                         if (!tryAppendAscii(data, start, end, firstLetter, output)) {
                             ThreadBudget.reserveForVector(end - start, 4);
-                            output.appendBytes(mapping.apply(type, new String(data, start, end - start, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8));
+                            output.appendBytes(
+                                    mapping.apply(type, new String(data, start, end - start, StandardCharsets.UTF_8))
+                                            .getBytes(StandardCharsets.UTF_8));
                         }
                     });
         });
     }
 
-/** Appends the text in the other case, eight bytes at a time, unless it has a character outside ASCII. */
+    /** Appends the text in the other case, eight bytes at a time, unless it has a character outside ASCII. */
     private static boolean tryAppendAscii(byte[] data, int start, int end, char firstLetter, ResultBuffer output) {
         byte[] target = output.reserveBytes(end - start);
         int shift = output.getLength() - start;
@@ -53,7 +54,8 @@ final class CaseFunctions {
             long word = ByteArrays.getPartialLong(data, index, end - index);
             union |= word;
             // Each sum sets a byte's high bit from one letter on, so they differ for the 26 letters.
-            long letters = (word + (0x80 - firstLetter) * ByteArrays.LOW_BITS) ^ (word + (0x80 - firstLetter - 26) * ByteArrays.LOW_BITS);
+            long letters = (word + (0x80 - firstLetter) * ByteArrays.LOW_BITS)
+                    ^ (word + (0x80 - firstLetter - 26) * ByteArrays.LOW_BITS);
             ByteArrays.putLong(target, index + shift, word ^ ((letters & ByteArrays.HIGH_BITS) >>> 2));
         }
         boolean isAscii = (union & ByteArrays.HIGH_BITS) == 0;

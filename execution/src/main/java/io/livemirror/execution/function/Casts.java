@@ -93,7 +93,7 @@ public final class Casts {
         Kernel general = RowKernels.fromRowFunction(
                         row -> convertValue(source, target, row.getValue(0), explicit, context), true)
                 .createKernel(call, context);
-if (NumberTextKernels.readsText(source.kind())) {
+        if (NumberTextKernels.readsText(source.kind())) {
             return NumberTextKernels.createParser(target, general);
         }
         if (source.kind().isInteger() && target.kind() == TypeKind.TEXT) {
@@ -135,7 +135,9 @@ if (NumberTextKernels.readsText(source.kind())) {
             return null;
         }
         LongVector rounded = roundToScale(input, rowCount, target.scale());
-        for (int rowIndex = 0; rounded != null && target.precision() <= DataType.MAX_LONG_PRECISION && rowIndex < rowCount; rowIndex++) {
+        for (int rowIndex = 0;
+                rounded != null && target.precision() <= DataType.MAX_LONG_PRECISION && rowIndex < rowCount;
+                rowIndex++) {
             if (!rounded.isNull(rowIndex) && !ValueValidator.isValidLong(target, rounded.values()[rowIndex])) {
                 return null;
             }

@@ -214,10 +214,10 @@ final class DateTimeFields {
     }
 
     private static long extractFromDate(Field field, long days) {
-if (field == Field.DOW || field == Field.ISODOW) {
-// Day 0 is a Thursday.
-return field == Field.DOW ? Math.floorMod(days + 4, 7) : Math.floorMod(days + 3, 7) + 1;
-}
+        if (field == Field.DOW || field == Field.ISODOW) {
+            // Day 0 is a Thursday.
+            return field == Field.DOW ? Math.floorMod(days + 4, 7) : Math.floorMod(days + 3, 7) + 1;
+        }
         LocalDate date = LocalDate.ofEpochDay(days);
         return switch (field) {
             case DAY -> date.getDayOfMonth();

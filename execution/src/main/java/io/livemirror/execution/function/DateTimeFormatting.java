@@ -45,7 +45,11 @@ final class DateTimeFormatting {
         ZoneId zone = DateTimeFunctions.getZone(row.getType(0), row.getContext());
         return unitMicros == 1
                 ? general
-                : new MemoizingKernel(general, value -> DateTimes.isInfinite(value) ? value : Math.floorDiv(TimeZones.toLocal(value, zone), unitMicros));
+                : new MemoizingKernel(
+                        general,
+                        value -> DateTimes.isInfinite(value)
+                                ? value
+                                : Math.floorDiv(TimeZones.toLocal(value, zone), unitMicros));
     }
 
     private static long getUnitMicros(Token token) {

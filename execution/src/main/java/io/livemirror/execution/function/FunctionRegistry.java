@@ -1,16 +1,16 @@
 package io.livemirror.execution.function;
 
-import java.util.function.BiFunction;
-import java.util.Objects;
-import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.function.FunctionDefinition.RowGenerator;
 import io.livemirror.execution.function.FunctionDefinition.Volatility;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.function.BiFunction;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +59,8 @@ public final class FunctionRegistry {
         DateTimeFormatting.register(registry);
         DateTimeScanning.register(registry);
         NumberFormatting.register(registry);
-TextKernels.register(registry);
-JsonKernels.register(registry);
+        TextKernels.register(registry);
+        JsonKernels.register(registry);
         ServiceLoader.load(FunctionProvider.class).forEach(provider -> provider.registerFunctions(registry));
         return registry;
     }
@@ -118,7 +118,9 @@ JsonKernels.register(registry);
         Kernel.Factory generalFactory = Objects.requireNonNull(definition.kernelFactory());
         Kernel.Factory factory = (call, context) -> {
             Kernel general = generalFactory.createKernel(call, context);
-            return call.arguments().stream().skip(1).allMatch(argument -> argument instanceof Literal literal && !literal.isNull())
+            return call.arguments().stream()
+                            .skip(1)
+                            .allMatch(argument -> argument instanceof Literal literal && !literal.isNull())
                     ? specializer.apply(new Arguments(call, context), general)
                     : general;
         };

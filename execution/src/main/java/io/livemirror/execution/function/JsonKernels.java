@@ -1,23 +1,23 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.type.JsonValue;
-import java.util.List;
-import java.util.Map;
-import io.livemirror.core.type.Values;
-import io.livemirror.core.type.ShapedArray;
-import java.util.Objects;
-import io.livemirror.core.encoding.ByteArrays;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.stream.Stream;
-import io.livemirror.core.encoding.SubstringSearch;
 import static io.livemirror.execution.function.SliceKernels.NULL_SLICE;
 import static io.livemirror.execution.function.SliceKernels.UNDECIDED;
 import static io.livemirror.execution.function.SliceKernels.getEnd;
 import static io.livemirror.execution.function.SliceKernels.getStart;
 import static io.livemirror.execution.function.SliceKernels.packSlice;
 
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.SubstringSearch;
+import io.livemirror.core.type.JsonValue;
+import io.livemirror.core.type.ShapedArray;
+import io.livemirror.core.type.Values;
 import io.livemirror.execution.function.SliceKernels.Slicer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** JSON operators with a constant key or path. They scan the stored text, which is valid, without decoding it. */
 final class JsonKernels {
@@ -35,17 +35,25 @@ final class JsonKernels {
                 boolean isBinary = type.equals("jsonb");
                 registry.addSpecialization(
                         format.formatted("->", type, "text"),
-                        (row, general) -> createPathKernel(List.of(createFieldStep(row.getString(1), isBinary)), isBinary, returnsText, general));
+                        (row, general) -> createPathKernel(
+                                List.of(createFieldStep(row.getString(1), isBinary)), isBinary, returnsText, general));
                 registry.addSpecialization(format.formatted("->", type, "int4"), (row, general) -> {
                     int index = row.getInt(1);
-                    return createPathKernel(List.of((data, start, end) -> findElement(data, start, end, index)), isBinary, returnsText, general);
+                    return createPathKernel(
+                            List.of((data, start, end) -> findElement(data, start, end, index)),
+                            isBinary,
+                            returnsText,
+                            general);
                 });
                 registry.addSpecialization(
                         format.formatted("#>", type, "text[]"),
-                        (row, general) -> row.getValue(1) instanceof ShapedArray || row.getArray(1).stream().anyMatch(Objects::isNull)
+                        (row, general) -> row.getValue(1) instanceof ShapedArray
+                                        || row.getArray(1).stream().anyMatch(Objects::isNull)
                                 ? general
                                 : createPathKernel(
-                                        row.getArray(1).stream().map(step -> createPathStep((String) step, isBinary)).toList(),
+                                        row.getArray(1).stream()
+                                                .map(step -> createPathStep((String) step, isBinary))
+                                                .toList(),
                                         isBinary,
                                         returnsText,
                                         general));
@@ -54,7 +62,9 @@ final class JsonKernels {
         registry.addSpecialization("?(jsonb, text) bool", (row, general) -> {
             Slicer field = createFieldStep(row.getString(1), true);
             return SliceKernels.fromPartialFunction(
-                    (data, start, length) -> data[start] != '{' ? UNDECIDED : field.findSlice(data, start, start + length) == NULL_SLICE ? 0 : 1,
+                    (data, start, length) -> data[start] != '{'
+                            ? UNDECIDED
+                            : field.findSlice(data, start, start + length) == NULL_SLICE ? 0 : 1,
                     general);
         });
         registry.addSpecialization("@>(jsonb, jsonb) bool", JsonKernels::createContainmentKernel);
@@ -81,15 +91,20 @@ final class JsonKernels {
 
     private static RowKernels.SliceToLongFunction createMemberTest(JsonValue part) {
         if (!(part instanceof JsonValue.JsonObject(Map<String, JsonValue> members))
-                || !members.values().stream().allMatch(value -> value instanceof JsonValue.JsonString || value instanceof JsonValue.JsonBoolean)) {
+                || !members.values().stream()
+                        .allMatch(value ->
+                                value instanceof JsonValue.JsonString || value instanceof JsonValue.JsonBoolean)) {
             return (_, _, _) -> UNDECIDED;
         }
-        Slicer[] fields = members.keySet().stream().map(key -> createFieldStep(key, true)).toArray(Slicer[]::new);
+        Slicer[] fields =
+                members.keySet().stream().map(key -> createFieldStep(key, true)).toArray(Slicer[]::new);
         byte[][] values = members.values().stream().map(Values::toBytes).toArray(byte[][]::new);
         return (data, start, length) -> {
             for (int index = 0; index < fields.length; index++) {
                 long slice = fields[index].findSlice(data, start, start + length);
-                if (slice < 0 || !Arrays.equals(data, getStart(slice), getEnd(slice), values[index], 0, values[index].length)) {
+                if (slice < 0
+                        || !Arrays.equals(
+                                data, getStart(slice), getEnd(slice), values[index], 0, values[index].length)) {
                     return 0;
                 }
             }
@@ -100,7 +115,8 @@ final class JsonKernels {
     private static Stream<String> listStrings(JsonValue json) {
         return switch (json) {
             case JsonValue.JsonString(String value) -> Stream.of(value);
-            case JsonValue.JsonArray(List<JsonValue> elements) -> elements.stream().flatMap(JsonKernels::listStrings);
+            case JsonValue.JsonArray(List<JsonValue> elements) ->
+                elements.stream().flatMap(JsonKernels::listStrings);
             case JsonValue.JsonObject(Map<String, JsonValue> members) ->
                 Stream.concat(members.values().stream().flatMap(JsonKernels::listStrings), members.keySet().stream());
             default -> Stream.empty();
@@ -135,7 +151,8 @@ final class JsonKernels {
         Integer index = JsonAccessors.parseIndex(step);
         return index == null
                 ? field
-                : (data, start, end) -> data[start] == '[' ? findElement(data, start, end, index) : field.findSlice(data, start, end);
+                : (data, start, end) ->
+                        data[start] == '[' ? findElement(data, start, end, index) : field.findSlice(data, start, end);
     }
 
     private static Slicer createFieldStep(String key, boolean isBinary) {
@@ -149,7 +166,8 @@ final class JsonKernels {
             if (index < 0) {
                 return NULL_SLICE;
             }
-            // An unescaped quote before a letter opens a string, so this is a key; of the outer object, if no other has begun.
+            // An unescaped quote before a letter opens a string, so this is a key; of the outer object, if no other has
+            // begun.
             if (data[index - 1] == BACKSLASH || containsByte(data, start + 1, index, OPENING_BRACE)) {
                 return findField(data, start, end, quotedKey, true);
             }

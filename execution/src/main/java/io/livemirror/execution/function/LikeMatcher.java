@@ -1,10 +1,9 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.encoding.ByteArrays;
-import java.util.Arrays;
-import io.livemirror.core.encoding.SubstringSearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
@@ -14,10 +13,8 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.Call;
 import io.livemirror.execution.function.regex.CharacterRules;
 import java.io.ByteArrayOutputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A compiled LIKE pattern that matches UTF-8 bytes, in time proportional to the text times the pattern at worst. */
@@ -31,11 +28,12 @@ final class LikeMatcher {
     /** The parts between percent signs. The first and last are anchored, and may be empty. */
     private final byte[][] segments;
 
-/** For each segment, the search for its bytes before the first {@link #ANY_CHARACTER}. */
-private final SubstringSearch[] searches;
-/** Whether a character outside ASCII can have a lower case that changes the result. */
-private final boolean dependsOnWideCase;
-private final boolean usesIcu;
+    /** For each segment, the search for its bytes before the first {@link #ANY_CHARACTER}. */
+    private final SubstringSearch[] searches;
+    /** Whether a character outside ASCII can have a lower case that changes the result. */
+    private final boolean dependsOnWideCase;
+
+    private final boolean usesIcu;
     private final int lastSegmentCodePoints;
     private final boolean ignoresCase;
     private final DataType textType;
@@ -69,10 +67,16 @@ private final boolean usesIcu;
         }
         parts.add(segment.toByteArray());
         segments = parts.toArray(byte[][]::new);
-searches = parts.stream().map(part -> new SubstringSearch(Arrays.copyOf(part, ByteArrays.findEitherByte(part, 0, part.length, ANY_CHARACTER, ANY_CHARACTER)), ignoresCase)).toArray(SubstringSearch[]::new);
-usesIcu = CharacterRules.fromType(textType) == CharacterRules.ICU;
-// Outside ASCII, only the dotted capital I and the Kelvin sign have an ASCII lower case.
-dependsOnWideCase = pattern.chars().anyMatch(character -> character > Byte.MAX_VALUE || "iIkK".indexOf(character) >= 0);
+        searches = parts.stream()
+                .map(part -> new SubstringSearch(
+                        Arrays.copyOf(
+                                part, ByteArrays.findEitherByte(part, 0, part.length, ANY_CHARACTER, ANY_CHARACTER)),
+                        ignoresCase))
+                .toArray(SubstringSearch[]::new);
+        usesIcu = CharacterRules.fromType(textType) == CharacterRules.ICU;
+        // Outside ASCII, only the dotted capital I and the Kelvin sign have an ASCII lower case.
+        dependsOnWideCase =
+                pattern.chars().anyMatch(character -> character > Byte.MAX_VALUE || "iIkK".indexOf(character) >= 0);
         lastSegmentCodePoints = Utf8.countCodePoints(parts.getLast(), 0, segment.size());
     }
 
@@ -147,7 +151,7 @@ dependsOnWideCase = pattern.chars().anyMatch(character -> character > Byte.MAX_V
         return matchesBytes(data, start, end);
     }
 
-private static boolean hasWideUpperCase(byte[] data, int start, int end) {
+    private static boolean hasWideUpperCase(byte[] data, int start, int end) {
         if (Utf8.countCodePoints(data, start, end - start) == end - start) {
             return false;
         }
@@ -177,7 +181,7 @@ private static boolean hasWideUpperCase(byte[] data, int start, int end) {
             throw new LivemirrorException(
                     SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
         }
-int suffixStart = Utf8.skipCodePointsBackward(data, index, end, lastSegmentCodePoints);
+        int suffixStart = Utf8.skipCodePointsBackward(data, index, end, lastSegmentCodePoints);
         return matchSegment(segments[segments.length - 1], data, suffixStart, end) == end;
     }
 
@@ -197,10 +201,12 @@ int suffixStart = Utf8.skipCodePointsBackward(data, index, end, lastSegmentCodeP
     }
 
     /** Returns the end of the segment's first match from {@code start}, or -1. */
-private int searchSegment(int segmentIndex, byte[] data, int start, int end) {
+    private int searchSegment(int segmentIndex, byte[] data, int start, int end) {
         byte[] segment = segments[segmentIndex];
         SubstringSearch search = searches[segmentIndex];
-        for (int index = search.findFirst(data, start, end); index >= 0 && index + segment.length <= end; index = search.findFirst(data, index + 1, end)) {
+        for (int index = search.findFirst(data, start, end);
+                index >= 0 && index + segment.length <= end;
+                index = search.findFirst(data, index + 1, end)) {
             if (search.getLength() == segment.length) {
                 return index + segment.length;
             }

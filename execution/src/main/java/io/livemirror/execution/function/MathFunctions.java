@@ -74,7 +74,8 @@ final class MathFunctions {
         registry.addFunction(
                 name + "(numeric) numeric", row -> row.getNumeric(0).round(0, mode));
         registry.addSpecialization(name + "(numeric) numeric", (_, general) -> (arguments, rowCount) -> {
-            if (!(arguments[0] instanceof LongVector input) || LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
+            if (!(arguments[0] instanceof LongVector input)
+                    || LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
                 return general.apply(arguments, rowCount);
             }
             long divisor = Numeric.getPowerOfTen(input.scale());

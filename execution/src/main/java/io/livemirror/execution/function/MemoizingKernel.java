@@ -1,11 +1,12 @@
 package io.livemirror.execution.function;
 
-import java.util.function.LongUnaryOperator;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+import java.util.function.LongUnaryOperator;
+
 /**
  * Calls a slow kernel once for the rows of a batch that have the same key.
  *
@@ -33,7 +34,8 @@ record MemoizingKernel(Kernel kernel, LongUnaryOperator keyFunction) implements 
             }
             codes[rowIndex] = slotCodes[slot] - 1;
         }
-        ColumnVector results = kernel.apply(new Batch(arguments, rowCount).select(firstRows, codeCount).columns(), codeCount);
+        ColumnVector results = kernel.apply(
+                new Batch(arguments, rowCount).select(firstRows, codeCount).columns(), codeCount);
         return codeCount > 0 && results instanceof BytesVector entries && entries.nulls() == null
                 ? new DictionaryVector(codes, null, entries, codeCount)
                 : results.select(codes, rowCount);

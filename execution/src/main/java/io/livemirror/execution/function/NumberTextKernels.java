@@ -1,16 +1,17 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.vector.BytesVector;
-import io.livemirror.core.type.Numeric;
-import io.livemirror.core.type.DataType;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.type.ValueValidator;
-import io.livemirror.core.encoding.ByteArrays;
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.Vectors;
-import io.livemirror.core.vector.VectorBuilder;
 import static io.livemirror.execution.function.SliceKernels.UNDECIDED;
+
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueValidator;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.VectorBuilder;
+import io.livemirror.core.vector.Vectors;
 
 /** Casts between numbers and their plain decimal text, without a string per row. */
 final class NumberTextKernels {
@@ -37,7 +38,9 @@ final class NumberTextKernels {
         if (target.kind() == TypeKind.DOUBLE) {
             return SliceKernels.fromPartialFunction(NumberTextKernels::parseDouble, general);
         }
-        return target.equals(DataType.NUMERIC) ? (arguments, rowCount) -> parseNumerics(arguments, rowCount, general) : general;
+        return target.equals(DataType.NUMERIC)
+                ? (arguments, rowCount) -> parseNumerics(arguments, rowCount, general)
+                : general;
     }
 
     private static long parseDouble(byte[] data, int start, int length) {
@@ -48,7 +51,8 @@ final class NumberTextKernels {
             return UNDECIDED;
         }
         // Both operands are exact, so the quotient is correctly rounded.
-        return Double.doubleToRawLongBits((double) digits / (double) Numeric.getPowerOfTen(Math.max(0, end - pointIndex - 1)));
+        return Double.doubleToRawLongBits(
+                (double) digits / (double) Numeric.getPowerOfTen(Math.max(0, end - pointIndex - 1)));
     }
 
     private static ColumnVector parseNumerics(ColumnVector[] arguments, int rowCount, Kernel general) {

@@ -1,22 +1,17 @@
 package io.livemirror.execution.function;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import io.livemirror.core.type.Utf8;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.type.Utf8;
 import io.livemirror.core.type.Values;
-import io.livemirror.execution.function.regex.CharacterRules;
 import io.livemirror.execution.function.regex.Regex;
 import io.livemirror.execution.function.regex.RegexMatch;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,21 +20,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The regular expression operators and functions, and SIMILAR TO. */
 final class RegexFunctions {
-private static final int ALL_MATCHES = Integer.MAX_VALUE;
+    private static final int ALL_MATCHES = Integer.MAX_VALUE;
 
-/** Literal text of a replacement, followed by a group of the match, or by none if {@code group} is negative. */
-private record ReplacementPart(byte[] text, int group) {}
+    /** Literal text of a replacement, followed by a group of the match, or by none if {@code group} is negative. */
+    private record ReplacementPart(byte[] text, int group) {}
 
     private RegexFunctions() {}
 
     static void register(FunctionRegistry registry) {
         for (String operator : List.of("~", "!~", "~*", "!~*")) {
             for (String type : List.of("text", "bpchar", "name")) {
-String signature = "%s(%s, text) bool".formatted(operator, type);
-String flags = operator.endsWith("*") ? "i" : "";
-boolean isNegated = operator.startsWith("!");
-registry.addFunction(signature, row -> row.compilePattern(row.getString(1), flags).occursIn(row.getString(0)) != isNegated);
-addSpecialization(registry, signature, (row, _) -> createTestKernel(row.compilePattern(row.getString(1), flags), isNegated));
+                String signature = "%s(%s, text) bool".formatted(operator, type);
+                String flags = operator.endsWith("*") ? "i" : "";
+                boolean isNegated = operator.startsWith("!");
+                registry.addFunction(
+                        signature,
+                        row -> row.compilePattern(row.getString(1), flags).occursIn(row.getString(0)) != isNegated);
+                addSpecialization(
+                        registry,
+                        signature,
+                        (row, _) -> createTestKernel(row.compilePattern(row.getString(1), flags), isNegated));
             }
         }
         for (String optional : List.of("", ", text")) {
@@ -63,10 +63,13 @@ addSpecialization(registry, signature, (row, _) -> createTestKernel(row.compileP
             registry.addSetReturningFunction(
                     "regexp_split_to_table" + parameters + "text",
                     row -> splitText(row).iterator());
-addSpecialization(registry, "regexp_like" + parameters + "bool", (row, _) -> createTestKernel(compileSingle(row, 2), false));
-String replaceSignature = "regexp_replace(text, text, text" + optional + ") text";
-registry.addFunction(replaceSignature, row -> replaceMatches(row, createReplacer(row)));
-addSpecialization(registry, replaceSignature, (row, _) -> SliceKernels.fromWriter(createReplacer(row)));
+            addSpecialization(
+                    registry,
+                    "regexp_like" + parameters + "bool",
+                    (row, _) -> createTestKernel(compileSingle(row, 2), false));
+            String replaceSignature = "regexp_replace(text, text, text" + optional + ") text";
+            registry.addFunction(replaceSignature, row -> replaceMatches(row, createReplacer(row)));
+            addSpecialization(registry, replaceSignature, (row, _) -> SliceKernels.fromWriter(createReplacer(row)));
             registry.addFunction(
                     "similar_to_escape(text" + optional + ") text",
                     row -> translateSimilarPattern(row.getString(0), row.getString(1, "\\")));
@@ -77,7 +80,9 @@ addSpecialization(registry, replaceSignature, (row, _) -> SliceKernels.fromWrite
                 List.of("int4", "text"),
                 "text",
                 row -> replaceMatches(
-                        row, createReplacer(row, readOption(row, 3, 1) - 1, row.getCount() > 4 ? readOption(row, 4, 0) : 1, 5)));
+                        row,
+                        createReplacer(
+                                row, readOption(row, 3, 1) - 1, row.getCount() > 4 ? readOption(row, 4, 0) : 1, 5)));
         addOverloads(
                 registry,
                 "regexp_count(text, text",
@@ -99,8 +104,14 @@ addSpecialization(registry, replaceSignature, (row, _) -> SliceKernels.fromWrite
                 "int4",
                 RegexFunctions::findPosition);
         registry.addFunction("substring(text, text) text", row -> extractText(row, row.getString(1)));
-addSpecialization(registry, "substring(text, text) text", (row, general) -> createExtractKernel(compileSingle(row, 2), 1, general));
-addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> createExtractKernel(compileSingle(row, 2), 0, general));
+        addSpecialization(
+                registry,
+                "substring(text, text) text",
+                (row, general) -> createExtractKernel(compileSingle(row, 2), 1, general));
+        addSpecialization(
+                registry,
+                "regexp_substr(text, text) text",
+                (row, general) -> createExtractKernel(compileSingle(row, 2), 0, general));
         registry.addFunction(
                 "substring(text, text, text) text",
                 row -> extractText(row, translateSimilarPattern(row.getString(1), row.getString(2))));
@@ -124,7 +135,8 @@ addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> 
     }
 
     /** Compiles a constant pattern once. An invalid one must fail only if a row reaches it, as in the general kernel. */
-    private static void addSpecialization(FunctionRegistry registry, String signature, BiFunction<Arguments, Kernel, Kernel> specializer) {
+    private static void addSpecialization(
+            FunctionRegistry registry, String signature, BiFunction<Arguments, Kernel, Kernel> specializer) {
         registry.addSpecialization(signature, (row, general) -> {
             try {
                 return specializer.apply(row, general);
@@ -135,7 +147,8 @@ addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> 
     }
 
     private static Kernel createTestKernel(Regex regex, boolean isNegated) {
-        return RowKernels.fromSliceFunction((data, start, length) -> regex.occursIn(data, start, length) != isNegated ? 1 : 0);
+        return RowKernels.fromSliceFunction(
+                (data, start, length) -> regex.occursIn(data, start, length) != isNegated ? 1 : 0);
     }
 
     private static Kernel createExtractKernel(Regex regex, int maxGroup, Kernel general) {
@@ -152,7 +165,8 @@ addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> 
     }
 
     private static Regex compileGlobal(Arguments row, int flagsIndex) {
-        return row.compilePattern(row.getString(1), row.getString(flagsIndex, "").replace("g", ""));
+        return row.compilePattern(
+                row.getString(1), row.getString(flagsIndex, "").replace("g", ""));
     }
 
     /** Compiles the pattern of a function for which the option g is an error. */
@@ -204,7 +218,15 @@ addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> 
                     SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"endoption\": " + endOption);
         }
         Object position = readOccurrence(
-                row, 5, (match, group) -> match.getStart(group) < 0 ? 0L : 1L + Utf8.countCodePoints(row.getBytes(0), 0, endOption == 0 ? match.getStart(group) : match.getEnd(group)));
+                row,
+                5,
+                (match, group) -> match.getStart(group) < 0
+                        ? 0L
+                        : 1L
+                                + Utf8.countCodePoints(
+                                        row.getBytes(0),
+                                        0,
+                                        endOption == 0 ? match.getStart(group) : match.getEnd(group)));
         return position == null ? 0L : position;
     }
 
@@ -241,7 +263,9 @@ addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> 
         return (data, start, end, output) -> {
             regex.startSearch(data, start, end - start, firstIndex);
             int position = start;
-            for (int number = 1; (occurrence == 0 || number <= occurrence) && regex.findNextMatch() instanceof RegexMatch match; number++) {
+            for (int number = 1;
+                    (occurrence == 0 || number <= occurrence) && regex.findNextMatch() instanceof RegexMatch match;
+                    number++) {
                 if (number >= occurrence) {
                     output.appendRange(data, position, match.getStart(0));
                     appendReplacement(replacement, match, data, output);
@@ -252,7 +276,8 @@ addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> 
         };
     }
 
-    private static void appendReplacement(List<ReplacementPart> replacement, RegexMatch match, byte[] data, ResultBuffer output) {
+    private static void appendReplacement(
+            List<ReplacementPart> replacement, RegexMatch match, byte[] data, ResultBuffer output) {
         for (ReplacementPart part : replacement) {
             output.appendBytes(part.text);
             if (part.group >= 0 && match.getStart(part.group) >= 0) {
@@ -267,7 +292,9 @@ addSpecialization(registry, "regexp_substr(text, text) text", (row, general) -> 
         int index = 0;
         while (index < replacement.length()) {
             char character = replacement.charAt(index++);
-            int group = character == '\\' && index < replacement.length() ? "&123456789".indexOf(replacement.charAt(index)) : -1;
+            int group = character == '\\' && index < replacement.length()
+                    ? "&123456789".indexOf(replacement.charAt(index))
+                    : -1;
             if (group < 0) {
                 text.append(character);
             }

@@ -1,8 +1,9 @@
 package io.livemirror.execution.function;
 
 import io.livemirror.core.encoding.ByteArrays;
-import java.util.Arrays;
 import io.livemirror.core.type.Values;
+import java.util.Arrays;
+
 /** The growing bytes of one vector of computed strings. Each growth is reserved first. */
 final class ResultBuffer {
     private static final int MAX_INITIAL_BYTES = 1 << 20;
@@ -47,7 +48,8 @@ final class ResultBuffer {
         long requiredLength = (long) length + byteCount;
         if (requiredLength + ByteArrays.COPY_PADDING > data.length) {
             Values.checkByteCount(requiredLength);
-            data = Arrays.copyOf(data, Math.clamp(2L * length, (int) requiredLength, Values.MAX_BYTES) + ByteArrays.COPY_PADDING);
+            data = Arrays.copyOf(
+                    data, Math.clamp(2L * length, (int) requiredLength, Values.MAX_BYTES) + ByteArrays.COPY_PADDING);
         }
         return data;
     }

@@ -1,12 +1,13 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.type.DataType;
+
 /** Builds kernels from functions that read the bytes of their first argument in place. The other arguments are constants. */
 final class SliceKernels {
     /** The result of a {@link Slicer} for SQL NULL. */
@@ -43,7 +44,8 @@ final class SliceKernels {
 
     /** The results share the input's bytes, unless a row needs {@code general}. */
     static Kernel fromSlicer(Slicer slicer, Kernel general) {
-        Kernel sliceFinder = RowKernels.fromSliceFunction((data, start, length) -> slicer.findSlice(data, start, start + length));
+        Kernel sliceFinder =
+                RowKernels.fromSliceFunction((data, start, length) -> slicer.findSlice(data, start, start + length));
         return (arguments, rowCount) -> {
             BytesVector input = Vectors.toBytes(arguments[0], rowCount);
             long[] slices = ((LongVector) sliceFinder.apply(new ColumnVector[] {input}, rowCount)).values();
@@ -102,7 +104,8 @@ final class SliceKernels {
         if (count == 0) {
             return results;
         }
-        VectorBuilder all = new VectorBuilder(results instanceof LongVector ? DataType.BIGINT : DataType.BYTEA, rowCount + count);
+        VectorBuilder all =
+                new VectorBuilder(results instanceof LongVector ? DataType.BIGINT : DataType.BYTEA, rowCount + count);
         all.appendAll(results, rowCount);
         all.appendAll(general.apply(arguments.select(undecidedRows, count).columns(), count), count);
         int[] sourceRows = Vectors.createRange(0, rowCount);

@@ -1,11 +1,12 @@
 package io.livemirror.execution.function;
 
-import java.util.List;
-import java.util.Arrays;
-import io.livemirror.core.type.Utf8;
-import io.livemirror.core.encoding.SubstringSearch;
 import static io.livemirror.execution.function.SliceKernels.packSlice;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.encoding.SubstringSearch;
+import io.livemirror.core.type.Utf8;
+import java.util.Arrays;
+import java.util.List;
 
 /** The common string functions on UTF-8 bytes, for calls in which only the first argument varies. */
 final class TextKernels {
@@ -19,17 +20,20 @@ final class TextKernels {
             int position = row.getInt(2);
             return position == 0 || separator.getLength() == 0
                     ? general
-                    : SliceKernels.fromSlicer((data, start, end) -> findPart(data, start, end, separator, position), general);
+                    : SliceKernels.fromSlicer(
+                            (data, start, end) -> findPart(data, start, end, separator, position), general);
         });
         registry.addSpecialization("left(text, int4) text", (row, general) -> {
             long count = row.getLong(1);
-            return SliceKernels.fromSlicer((data, start, end) -> packSlice(start, findOffset(data, start, end, count)), general);
+            return SliceKernels.fromSlicer(
+                    (data, start, end) -> packSlice(start, findOffset(data, start, end, count)), general);
         });
         registry.addSpecialization("right(text, int4) text", (row, general) -> {
             int count = row.getInt(1);
             return count == 0 || count == Integer.MIN_VALUE
                     ? general
-                    : SliceKernels.fromSlicer((data, start, end) -> packSlice(findOffset(data, start, end, -count), end), general);
+                    : SliceKernels.fromSlicer(
+                            (data, start, end) -> packSlice(findOffset(data, start, end, -count), end), general);
         });
         for (String name : List.of("position", "strpos")) {
             registry.addSpecialization(name + "(text, text) int4", (row, _) -> {
@@ -44,14 +48,17 @@ final class TextKernels {
             registry.addSpecialization(name + "(text, text) bool", (row, _) -> {
                 byte[] prefix = row.getBytes(1);
                 return RowKernels.fromSliceFunction((data, start, length) ->
-                        Arrays.equals(data, start, start + Math.min(length, prefix.length), prefix, 0, prefix.length) ? 1 : 0);
+                        Arrays.equals(data, start, start + Math.min(length, prefix.length), prefix, 0, prefix.length)
+                                ? 1
+                                : 0);
             });
         }
         for (String name : List.of("ltrim", "rtrim", "btrim")) {
             for (String parameters : List.of("(text) text", "(text, text) text")) {
                 registry.addSpecialization(
                         name + parameters,
-                        (row, general) -> createTrimKernel(row.getString(1, " "), !name.equals("rtrim"), !name.equals("ltrim"), general));
+                        (row, general) -> createTrimKernel(
+                                row.getString(1, " "), !name.equals("rtrim"), !name.equals("ltrim"), general));
             }
         }
         registry.addSpecialization("replace(text, text, text) text", TextKernels::createReplaceKernel);
@@ -60,7 +67,9 @@ final class TextKernels {
 
     /** Returns the index {@code count} code points after the start or, if that is negative, before the end. */
     private static int findOffset(byte[] data, int start, int end, long count) {
-        return count >= 0 ? Utf8.skipCodePoints(data, start, end, count) : Utf8.skipCodePointsBackward(data, start, end, -count);
+        return count >= 0
+                ? Utf8.skipCodePoints(data, start, end, count)
+                : Utf8.skipCodePointsBackward(data, start, end, -count);
     }
 
     private static long findPart(byte[] data, int start, int end, SubstringSearch separator, int position) {
@@ -105,27 +114,33 @@ final class TextKernels {
     private static Kernel createReplaceKernel(Arguments row, Kernel general) {
         SubstringSearch target = new SubstringSearch(row.getString(1));
         byte[] replacement = row.getBytes(2);
-        return target.getLength() == 0 ? general : SliceKernels.fromWriter((data, start, end, output) -> {
-            int position = start;
-            for (int index = target.findFirst(data, start, end); index >= 0; index = target.findFirst(data, position, end)) {
-                output.appendRange(data, position, index);
-                output.appendBytes(replacement);
-                position = index + target.getLength();
-            }
-            output.appendRange(data, position, end);
-        });
+        return target.getLength() == 0
+                ? general
+                : SliceKernels.fromWriter((data, start, end, output) -> {
+                    int position = start;
+                    for (int index = target.findFirst(data, start, end);
+                            index >= 0;
+                            index = target.findFirst(data, position, end)) {
+                        output.appendRange(data, position, index);
+                        output.appendBytes(replacement);
+                        position = index + target.getLength();
+                    }
+                    output.appendRange(data, position, end);
+                });
     }
 
     private static Kernel createSplitKernel(Arguments row, Kernel general) {
         SubstringSearch separator = new SubstringSearch(row.getString(1));
-        return separator.getLength() == 0 ? general : SliceKernels.fromWriter((data, start, end, output) -> {
-            int partStart = start;
-            while (partStart <= end && start < end) {
-                int index = separator.findFirst(data, partStart, end);
-                int partEnd = index < 0 ? end : index;
-                output.appendElement(data, partStart, partEnd);
-                partStart = partEnd + separator.getLength();
-            }
-        });
+        return separator.getLength() == 0
+                ? general
+                : SliceKernels.fromWriter((data, start, end, output) -> {
+                    int partStart = start;
+                    while (partStart <= end && start < end) {
+                        int index = separator.findFirst(data, partStart, end);
+                        int partEnd = index < 0 ? end : index;
+                        output.appendElement(data, partStart, partEnd);
+                        partStart = partEnd + separator.getLength();
+                    }
+                });
     }
 }

@@ -1,17 +1,17 @@
 package io.livemirror.execution.memory;
 
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.encoding.NullFlags;
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.thread.ThreadBudget;
-import java.util.Objects;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable copy of rows outside the heap, column by column, from which any thread reads ranges. Longs are stored as
@@ -31,7 +31,14 @@ public final class NativeRows {
     public record Slice(NativeRows rows, int start, int end) {}
 
     /** Offsets from the address. The values of strings are their ends in the data, after a leading 0. */
-    private record Column(int scale, int width, long minimum, boolean hasNulls, long valuesOffset, long nullsOffset, long dataOffset) {}
+    private record Column(
+            int scale,
+            int width,
+            long minimum,
+            boolean hasNulls,
+            long valuesOffset,
+            long nullsOffset,
+            long dataOffset) {}
 
     private NativeRows(Column[] columns, long address, long byteCount) {
         this.columns = columns;
@@ -48,7 +55,9 @@ public final class NativeRows {
             ColumnVector vector = rows.columns()[index];
             columns[index] = planColumn(vector, rowCount, (byteCount + Long.BYTES - 1) & -Long.BYTES);
             byteCount = columns[index].dataOffset
-                    + (vector instanceof BytesVector bytes ? bytes.sumLengths(0, rowCount) + ByteArrays.COPY_PADDING : 0);
+                    + (vector instanceof BytesVector bytes
+                            ? bytes.sumLengths(0, rowCount) + ByteArrays.COPY_PADDING
+                            : 0);
         }
         if (!buffer.tryResize(byteCount)) {
             return null;
@@ -107,17 +116,21 @@ public final class NativeRows {
                 maximum = Math.max(maximum, values[row]);
             }
             scale = longs.scale();
-            width = minimum == maximum ? 0 : (maximum - minimum) >>> (Integer.SIZE - 1) == 0 ? Integer.BYTES : Long.BYTES;
+            width = minimum == maximum
+                    ? 0
+                    : (maximum - minimum) >>> (Integer.SIZE - 1) == 0 ? Integer.BYTES : Long.BYTES;
         }
         boolean hasNulls = vector.nulls() != null;
         long nullsOffset = offset + (rowCount + 1L) * width;
-        return new Column(scale, width, minimum, hasNulls, offset, nullsOffset, nullsOffset + (hasNulls ? rowCount : 0));
+        return new Column(
+                scale, width, minimum, hasNulls, offset, nullsOffset, nullsOffset + (hasNulls ? rowCount : 0));
     }
 
     private void writeColumn(Column column, ColumnVector vector, int[] permutation, int rowCount) {
         boolean[] nulls = vector.nulls();
         for (int row = 0; nulls != null && row < rowCount; row++) {
-            UnsafeApi.putByte(address + column.nullsOffset + row, (byte) (1 - NullFlags.countPresent(nulls, permutation[row])));
+            UnsafeApi.putByte(
+                    address + column.nullsOffset + row, (byte) (1 - NullFlags.countPresent(nulls, permutation[row])));
         }
         if (vector instanceof LongVector longs) {
             writeLongs(column, longs.values(), permutation, rowCount);
@@ -169,7 +182,12 @@ public final class NativeRows {
             Column column = slice.rows.columns[columnIndex];
             if (column.hasNulls) {
                 nulls = nulls == null ? new boolean[rowCount] : nulls;
-                UnsafeApi.copyMemory(null, slice.rows.address + column.nullsOffset + slice.start, nulls, BOOLEANS_OFFSET + firstRow, slice.end - slice.start);
+                UnsafeApi.copyMemory(
+                        null,
+                        slice.rows.address + column.nullsOffset + slice.start,
+                        nulls,
+                        BOOLEANS_OFFSET + firstRow,
+                        slice.end - slice.start);
             }
             firstRow += slice.end - slice.start;
         }
@@ -200,10 +218,12 @@ public final class NativeRows {
         return values;
     }
 
-    private static BytesVector readStrings(List<Slice> slices, int columnIndex, int rowCount, boolean @Nullable [] nulls) {
+    private static BytesVector readStrings(
+            List<Slice> slices, int columnIndex, int rowCount, boolean @Nullable [] nulls) {
         long dataLength = 0;
         for (Slice slice : slices) {
-            dataLength += slice.rows.getStringStart(columnIndex, slice.end) - slice.rows.getStringStart(columnIndex, slice.start);
+            dataLength += slice.rows.getStringStart(columnIndex, slice.end)
+                    - slice.rows.getStringStart(columnIndex, slice.start);
         }
         ThreadBudget.reserveForVector(dataLength, 1);
         byte[] data = new byte[Math.toIntExact(dataLength + ByteArrays.COPY_PADDING)];
@@ -223,7 +243,12 @@ public final class NativeRows {
                 lengths[firstRow + row] = end - start;
                 start = end;
             }
-            UnsafeApi.copyMemory(null, rows.address + rows.columns[columnIndex].dataOffset + sliceStart, data, BYTES_OFFSET + position, start - sliceStart);
+            UnsafeApi.copyMemory(
+                    null,
+                    rows.address + rows.columns[columnIndex].dataOffset + sliceStart,
+                    data,
+                    BYTES_OFFSET + position,
+                    start - sliceStart);
             position += start - sliceStart;
             firstRow += count;
         }

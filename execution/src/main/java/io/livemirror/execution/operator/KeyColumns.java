@@ -1,16 +1,16 @@
 package io.livemirror.execution.operator;
 
-import io.livemirror.core.type.NumericVectors;
-import io.livemirror.core.vector.KeyHashes;
-import java.util.Arrays;
-import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.execution.plan.PlanNodes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 

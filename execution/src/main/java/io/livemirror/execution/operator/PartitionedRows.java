@@ -1,21 +1,21 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.execution.memory.MemoryReservation;
-import io.livemirror.execution.memory.SpillFile;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import io.livemirror.execution.memory.NativeRows;
-import java.util.ArrayList;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.type.DataType;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.livemirror.execution.memory.NativeBuffer;
-import java.util.function.Consumer;
-import org.agrona.collections.IntArrayList;
+import io.livemirror.execution.memory.NativeRows;
 import io.livemirror.execution.memory.NativeRows.Slice;
+import io.livemirror.execution.memory.SpillFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows divided by the hash of their keys. Each thread collects a block of rows that fits its cache, and copies it in
@@ -59,8 +59,10 @@ public final class PartitionedRows implements AutoCloseable {
         this.context = context;
         reservation = context.createReservation();
         // A builder takes up to twice its rows, so all threads' blocks stay within an eighth of the limit.
-        blockBytes = Math.clamp(reservation.getLimitBytes() / 16 / context.getParallelism(), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
-        partitions = new Partition[Math.min(Integer.highestOneBit(blockBytes / MIN_SLICE_BYTES), 1 << MAX_PARTITION_BITS)];
+        blockBytes = Math.clamp(
+                reservation.getLimitBytes() / 16 / context.getParallelism(), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+        partitions =
+                new Partition[Math.min(Integer.highestOneBit(blockBytes / MIN_SLICE_BYTES), 1 << MAX_PARTITION_BITS)];
         Arrays.setAll(partitions, _ -> new Partition());
     }
 
@@ -89,10 +91,14 @@ public final class PartitionedRows implements AutoCloseable {
         return partitions[partitionIndex].rowCount;
     }
 
-/** Returns the partitions that have rows, the largest first, so that threads that take them in order finish together. */
-public List<Integer> listPartitionsBySize() {
-return IntStream.range(0, partitions.length).filter(index -> getRowCount(index) > 0).boxed().sorted(Comparator.comparingLong(index -> -getRowCount(index))).toList();
-}
+    /** Returns the partitions that have rows, the largest first, so that threads that take them in order finish together. */
+    public List<Integer> listPartitionsBySize() {
+        return IntStream.range(0, partitions.length)
+                .filter(index -> getRowCount(index) > 0)
+                .boxed()
+                .sorted(Comparator.comparingLong(index -> -getRowCount(index)))
+                .toList();
+    }
 
     /** Passes the rows of a partition to {@code consumer}, once all writers have finished. */
     public void readPartition(int partitionIndex, Consumer<Batch> consumer) {
@@ -106,7 +112,9 @@ return IntStream.range(0, partitions.length).filter(index -> getRowCount(index) 
                 int sliceRowCount = Math.min(count - offset, Batch.TARGET_ROW_COUNT);
                 if (rowCount + sliceRowCount > Batch.TARGET_ROW_COUNT
                         || byteCount > MIN_BLOCK_BYTES
-                        || (rowCount > 0 && !block.rows.hasSameRepresentation(slices.getFirst().rows()))) {
+                        || (rowCount > 0
+                                && !block.rows.hasSameRepresentation(
+                                        slices.getFirst().rows()))) {
                     outputSlices(slices, consumer);
                     rowCount = 0;
                     byteCount = 0;
@@ -142,12 +150,14 @@ return IntStream.range(0, partitions.length).filter(index -> getRowCount(index) 
 
     private void addBlock(Batch rows, int[] permutation, int[] starts) {
         NativeBuffer buffer = tryCreateBuffer();
-NativeRows copy = buffer == null ? null : NativeRows.tryCopyRows(rows, permutation, buffer);
+        NativeRows copy = buffer == null ? null : NativeRows.tryCopyRows(rows, permutation, buffer);
         if (copy == null) {
             for (int index = 0; index < partitions.length; index++) {
                 int count = starts[index + 1] - starts[index];
                 if (count > 0) {
-                    spillRows(partitions[index], rows.select(Arrays.copyOfRange(permutation, starts[index], starts[index + 1]), count));
+                    spillRows(
+                            partitions[index],
+                            rows.select(Arrays.copyOfRange(permutation, starts[index], starts[index + 1]), count));
                 }
             }
             return;
@@ -162,8 +172,10 @@ NativeRows copy = buffer == null ? null : NativeRows.tryCopyRows(rows, permutati
         }
     }
 
-/** Once a block is on disk all later ones are, which keeps the rows of one writer in order. */
-private synchronized @Nullable NativeBuffer tryCreateBuffer() {return spillFile == null ? reservation.createNativeBuffer() : null;}
+    /** Once a block is on disk all later ones are, which keeps the rows of one writer in order. */
+    private synchronized @Nullable NativeBuffer tryCreateBuffer() {
+        return spillFile == null ? reservation.createNativeBuffer() : null;
+    }
 
     private void spillRows(Partition partition, Batch rows) {
         int batchIndex = getSpillFile().appendBatch(rows);

@@ -1,12 +1,10 @@
 package io.livemirror.execution.operator;
 
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.SetReturningCall;
-import java.util.Iterator;
-import java.util.stream.LongStream;
 
 /** Runs {@link TableFunction}: outputs each input row with each row of a set-returning call. */
 public final class TableFunctionSink extends StreamingSink {
@@ -24,15 +22,16 @@ public final class TableFunctionSink extends StreamingSink {
 
     @Override
     public void accept(Batch batch) {
-int start = 0;
-while (start < batch.rowCount()) {
+        int start = 0;
+        while (start < batch.rowCount()) {
             int count = Math.min(call.getPreferredRowCount(), batch.rowCount() - start);
             Batch slice = batch.select(Vectors.createRange(start, count), count);
             call.evaluateRows(slice, (results, inputRows, ordinals) -> {
-            Batch rows = slice.select(inputRows, results.rowCount()).appendColumns(results.columns());
-            output.accept(hasOrdinality ? rows.appendColumns(new LongVector(ordinals, null)) : rows);
-            context.yieldToScheduler();
-        });
-start += count;}
+                Batch rows = slice.select(inputRows, results.rowCount()).appendColumns(results.columns());
+                output.accept(hasOrdinality ? rows.appendColumns(new LongVector(ordinals, null)) : rows);
+                context.yieldToScheduler();
+            });
+            start += count;
+        }
     }
 }

@@ -1,7 +1,5 @@
 package io.livemirror.execution.scan;
 
-import io.livemirror.core.type.NumericVectors;
-import io.livemirror.core.type.TypeKind;
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_SHIFT;
 
@@ -12,6 +10,8 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NumericVectors;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;

@@ -1,15 +1,15 @@
 package io.livemirror.sql.optimizer;
 
-import io.livemirror.sql.logical.LogicalNode;
-import java.util.ArrayList;
-import io.livemirror.sql.logical.OperatorRewriter;
-import java.util.Set;
-import io.livemirror.sql.logical.ColumnAllocator;
-import java.util.List;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnAllocator;
+import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
+import io.livemirror.sql.logical.OperatorRewriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /** Aggregates by all keys of ROLLUP, CUBE or GROUPING SETS first, so that groups are repeated for each set instead of rows. */
 record GroupingSetRewriter(ColumnAllocator allocator) {
@@ -23,7 +23,8 @@ record GroupingSetRewriter(ColumnAllocator allocator) {
 
     /** One set must have all the keys. Otherwise their combinations can far outnumber the groups of every set. */
     private static boolean isRewritable(Aggregate aggregate, GroupingSets sets) {
-        return sets.sets().stream().anyMatch(set -> Set.copyOf(set).size() == sets.keys().size())
+        return sets.sets().stream()
+                        .anyMatch(set -> Set.copyOf(set).size() == sets.keys().size())
                 && aggregate.calls().stream().allMatch(AggregateDecomposition::isDecomposable)
                 && !sets.keys().isEmpty()
                 && OperatorRewriter.getExpressions(aggregate).stream().noneMatch(ExpressionProperties::isVolatile);
@@ -37,8 +38,10 @@ record GroupingSetRewriter(ColumnAllocator allocator) {
             lowerKeys.add(allocator.createKey(key.value()));
             setKeys.add(new Assignment(key.column(), lowerKeys.getLast().column()));
         }
-        LogicalNode groups = LogicalNode.of(new Aggregate(lowerKeys.stream().distinct().toList(), decomposition.lowerCalls()), input);
+        LogicalNode groups = LogicalNode.of(
+                new Aggregate(lowerKeys.stream().distinct().toList(), decomposition.lowerCalls()), input);
         LogicalNode repeated = LogicalNode.of(new GroupingSets(setKeys, sets.sets(), sets.setIndex()), groups);
-        return LogicalNode.of(new Aggregate(aggregate.keys(), decomposition.upperCalls()), repeated).addColumns(decomposition.results());
+        return LogicalNode.of(new Aggregate(aggregate.keys(), decomposition.upperCalls()), repeated)
+                .addColumns(decomposition.results());
     }
 }

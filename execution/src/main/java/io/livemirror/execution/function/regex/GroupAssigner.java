@@ -1,14 +1,14 @@
 package io.livemirror.execution.function.regex;
 
-import java.util.BitSet;
-import java.util.List;
 import io.livemirror.core.thread.ThreadBudget;
-import java.util.ArrayList;
 import io.livemirror.execution.function.regex.RegexNode.Alternation;
 import io.livemirror.execution.function.regex.RegexNode.Group;
 import io.livemirror.execution.function.regex.RegexNode.Preference;
 import io.livemirror.execution.function.regex.RegexNode.Repetition;
 import io.livemirror.execution.function.regex.RegexNode.Sequence;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 
 /** Divides a node's match among its subexpressions by their preferences, as PostgreSQL does, and records the groups. */
 final class GroupAssigner {
@@ -38,7 +38,8 @@ final class GroupAssigner {
         int findPosition(int start, int end, boolean allowsEmptyFirst) {
             int candidate = first.findEnd(start, end, prefersShortest);
             if ((allowsEmptyFirst || candidate > start)
-                    && ((!prefersShortest && first.getMatchCount() == 1) || rest.findEnd(candidate, end, false) == end)) {
+                    && ((!prefersShortest && first.getMatchCount() == 1)
+                            || rest.findEnd(candidate, end, false) == end)) {
                 return candidate;
             }
             BitSet offsets = first.findAllEnds(start, end);
@@ -109,7 +110,8 @@ final class GroupAssigner {
         } else {
             int position = start;
             for (int index = 0; index < children.size(); index++) {
-                int childEnd = index < boundaries.size() ? boundaries.get(index).findPosition(position, end, true) : end;
+                int childEnd =
+                        index < boundaries.size() ? boundaries.get(index).findPosition(position, end, true) : end;
                 children.get(index).assignGroups(position, childEnd, match);
                 position = childEnd;
             }
@@ -133,7 +135,8 @@ final class GroupAssigner {
             for (int count = 0; iterationEnd < end; count++) {
                 int index = repetition.maxCount() == RegexNode.UNBOUNDED ? 0 : count;
                 if (index == boundaries.size()) {
-                    boundaries.add(new Boundary(body.node, removeIterations(repetition, index + 1), body.node.getPreference()));
+                    boundaries.add(new Boundary(
+                            body.node, removeIterations(repetition, index + 1), body.node.getPreference()));
                 }
                 position = iterationEnd;
                 iterationEnd = boundaries.get(index).findPosition(position, end, false);

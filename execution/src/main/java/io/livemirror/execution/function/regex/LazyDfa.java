@@ -1,20 +1,20 @@
 package io.livemirror.execution.function.regex;
 
-import java.util.HashMap;
-import org.agrona.collections.Long2LongHashMap;
-import java.util.BitSet;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Utf8;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.livemirror.execution.function.regex.RegexNode.Anchor;
 import io.livemirror.execution.function.regex.RegexNode.Constraint;
 import io.livemirror.execution.function.regex.RegexNode.Lookaround;
 import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A deterministic automaton whose states and transitions are built when a text first needs them, so an ASCII character
@@ -106,7 +106,8 @@ final class LazyDfa {
                 state = followTransition(state, ON_BOUNDARY);
             }
             while ((table[state + FLAGS] & HAS_ASSERTION) != 0) {
-                state = followTransition(state, testAssertion(state, position) ? ON_PASSED_ASSERTION : ON_FAILED_ASSERTION);
+                state = followTransition(
+                        state, testAssertion(state, position) ? ON_PASSED_ASSERTION : ON_FAILED_ASSERTION);
             }
             int[] transitions = table;
             int flags = transitions[state + FLAGS];
@@ -141,7 +142,8 @@ final class LazyDfa {
                     position += step;
                     break;
                 } else {
-                    state = followWideTransition(state, isForward ? input.readNext(position) : input.readPrevious(position));
+                    state = followWideTransition(
+                            state, isForward ? input.readNext(position) : input.readPrevious(position));
                     position = isForward
                             ? Utf8.skipCodePoints(data, position, limit, 1)
                             : Utf8.skipCodePointsBackward(data, limit, position, 1);
@@ -162,7 +164,8 @@ final class LazyDfa {
 
     private boolean testLookaround(Lookaround lookaround, int position) {
         ThreadBudget.checkCancellation();
-        LazyDfa body = lookarounds.computeIfAbsent(lookaround, key -> new LazyDfa(key.body(), key.ahead(), false, input));
+        LazyDfa body =
+                lookarounds.computeIfAbsent(lookaround, key -> new LazyDfa(key.body(), key.ahead(), false, input));
         return (body.findEnd(position, lookaround.ahead() ? input.end : input.start, true) < 0) == lookaround.negated();
     }
 

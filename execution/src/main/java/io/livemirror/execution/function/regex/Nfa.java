@@ -1,20 +1,20 @@
 package io.livemirror.execution.function.regex;
 
-import java.util.BitSet;
-import java.util.List;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.core.thread.ThreadBudget;
-import java.util.Arrays;
-import java.util.ArrayList;
 import io.livemirror.execution.function.regex.RegexNode.Alternation;
 import io.livemirror.execution.function.regex.RegexNode.Anchor;
 import io.livemirror.execution.function.regex.RegexNode.CharacterSet;
 import io.livemirror.execution.function.regex.RegexNode.Group;
 import io.livemirror.execution.function.regex.RegexNode.Repetition;
 import io.livemirror.execution.function.regex.RegexNode.Sequence;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Thompson's automaton for a node, reading forward or backward, and the operations on ascending sets of its states. An
@@ -57,7 +57,8 @@ final class Nfa {
         IntArrayList seeds = new IntArrayList();
         for (int index : set) {
             State state = states.get(index);
-            if (state.atom instanceof CharacterSet characters && characters.members().test(character)) {
+            if (state.atom instanceof CharacterSet characters
+                    && characters.members().test(character)) {
                 seeds.addInt(state.next);
             }
         }

@@ -1,18 +1,19 @@
 package io.livemirror.execution.function.regex;
 
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.type.Utf8;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.core.thread.ThreadBudget;
-import java.nio.charset.StandardCharsets;
-import io.livemirror.core.type.Utf8;
-import java.util.ArrayList;
+
 /** A regular expression that matches UTF-8 bytes. It keeps the automata that it builds, so one thread at a time uses it. */
 public final class Regex {
     /** After this many occurrences of the prefix that start no match, one backward pass finds all starts. */
     private static final int MAX_FAILED_ATTEMPT_COUNT = 4;
 
-private static final long BYTES_PER_PATTERN_CHARACTER = 96;
+    private static final long BYTES_PER_PATTERN_CHARACTER = 96;
 
     private final RegexInput input = new RegexInput();
     private final int groupCount;
@@ -47,7 +48,9 @@ private static final long BYTES_PER_PATTERN_CHARACTER = 96;
         return groupCount;
     }
 
-public long getRetainedBytes() {return input.getReservedBytes();}
+    public long getRetainedBytes() {
+        return input.getReservedBytes();
+    }
 
     /** Unlike the other methods, any thread may call this one. */
     public synchronized boolean occursIn(String text) {
@@ -78,7 +81,8 @@ public long getRetainedBytes() {return input.getReservedBytes();}
     public @Nullable RegexMatch findNextMatch() {
         for (int start = findCandidateStart(); start >= 0; start = findCandidateStart()) {
             int end = endFinder.findEnd(start, input.end, prefersShortest);
-            nextPosition = end > start ? end : Math.max(start + 1, Utf8.skipCodePoints(input.data, start, input.end, 1));
+            nextPosition =
+                    end > start ? end : Math.max(start + 1, Utf8.skipCodePoints(input.data, start, input.end, 1));
             if (end >= 0) {
                 RegexMatch match = new RegexMatch(input.data, groupCount);
                 match.setBounds(0, start, end);

@@ -2,6 +2,7 @@ package io.livemirror.execution.function.regex;
 
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Utf8;
+
 /** The UTF-8 text that the automata of one regular expression read. Positions are indexes into {@link #data}. */
 final class RegexInput {
     private static final int RESERVATION_UNIT_BYTES = 1024;
@@ -27,7 +28,9 @@ final class RegexInput {
         return position == start ? -1 : readNext(Utf8.skipCodePointsBackward(data, start, position, 1));
     }
 
-long getReservedBytes() {return automatonBytes;}
+    long getReservedBytes() {
+        return automatonBytes;
+    }
 
     /** Counts a change in the size of one of the automata, and reserves their total. */
     void reserveBytes(long byteCount) {

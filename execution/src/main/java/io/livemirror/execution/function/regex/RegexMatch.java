@@ -29,6 +29,8 @@ public final class RegexMatch {
     }
 
     public @Nullable String findText(int group) {
-        return getStart(group) < 0 ? null : new String(text, getStart(group), getEnd(group) - getStart(group), StandardCharsets.UTF_8);
+        return getStart(group) < 0
+                ? null
+                : new String(text, getStart(group), getEnd(group) - getStart(group), StandardCharsets.UTF_8);
     }
 }

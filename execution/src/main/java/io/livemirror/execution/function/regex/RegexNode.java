@@ -20,7 +20,7 @@ sealed interface RegexNode {
         boolean test(int previous, int next);
     }
 
-/** {@code literal} is the only member, or the lower case of a letter whose two ASCII cases are the members. */
+    /** {@code literal} is the only member, or the lower case of a letter whose two ASCII cases are the members. */
     record CharacterSet(IntPredicate members, int literal) implements RegexNode {
         static final int NO_LITERAL = -1;
 

@@ -53,7 +53,9 @@ final class RegexParser {
         return groupCount;
     }
 
-boolean ignoresCase() {return ignoresCase;}
+    boolean ignoresCase() {
+        return ignoresCase;
+    }
 
     RegexNode parsePattern() {
         if (!isLiteral) {
@@ -105,7 +107,10 @@ boolean ignoresCase() {return ignoresCase;}
             List<RegexNode> items = new ArrayList<>();
             while (index < pattern.length() && "|)".indexOf(pattern.charAt(index)) < 0) {
                 RegexNode atom = parseAtom();
-                items.add(atom instanceof Anchor || atom instanceof Constraint || atom instanceof Lookaround ? atom : parseQuantifier(atom));
+                items.add(
+                        atom instanceof Anchor || atom instanceof Constraint || atom instanceof Lookaround
+                                ? atom
+                                : parseQuantifier(atom));
             }
             branches.add(new Sequence(items));
         } while (acceptText("|"));
@@ -162,8 +167,9 @@ boolean ignoresCase() {return ignoresCase;}
             case '(' -> parseParentheses();
             case '[' -> parseBracket();
             case '.' -> createComplement(_ -> false);
-            case '^' -> anchorsAtNewline ? new Constraint((previous, _) -> previous < 0 || previous == '\n') : new Anchor(true);
-case '$' -> anchorsAtNewline ? new Constraint((_, next) -> next < 0 || next == '\n') : new Anchor(false);
+            case '^' ->
+                anchorsAtNewline ? new Constraint((previous, _) -> previous < 0 || previous == '\n') : new Anchor(true);
+            case '$' -> anchorsAtNewline ? new Constraint((_, next) -> next < 0 || next == '\n') : new Anchor(false);
             case '\\' -> parseEscape();
             default -> createCharacter(character);
         };
@@ -194,9 +200,7 @@ case '$' -> anchorsAtNewline ? new Constraint((_, next) -> next < 0 || next == '
     private RegexNode parseEscape() {
         if (index < pattern.length() && "AZmMyY".indexOf(pattern.charAt(index)) >= 0) {
             int letter = readCharacter();
-            return letter == 'A' || letter == 'Z'
-                    ? new Anchor(letter == 'A')
-                    : createWordConstraint(letter);
+            return letter == 'A' || letter == 'Z' ? new Anchor(letter == 'A') : createWordConstraint(letter);
         }
         IntPredicate members = acceptClassEscape();
         return members != null ? new CharacterSet(members) : createCharacter(readEscapedCharacter());
@@ -204,8 +208,8 @@ case '$' -> anchorsAtNewline ? new Constraint((_, next) -> next < 0 || next == '
 
     private RegexNode createWordConstraint(int letter) {
         return new Constraint((previous, next) -> {
-boolean followsWord = previous >= 0 && rules.isWordCharacter(previous);
-boolean precedesWord = next >= 0 && rules.isWordCharacter(next);
+            boolean followsWord = previous >= 0 && rules.isWordCharacter(previous);
+            boolean precedesWord = next >= 0 && rules.isWordCharacter(next);
             return switch (letter) {
                 case 'm' -> !followsWord && precedesWord;
                 case 'M' -> followsWord && !precedesWord;

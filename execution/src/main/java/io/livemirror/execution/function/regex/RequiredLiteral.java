@@ -1,12 +1,12 @@
 package io.livemirror.execution.function.regex;
 
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.execution.function.regex.RegexNode.CharacterSet;
 import io.livemirror.execution.function.regex.RegexNode.Group;
 import io.livemirror.execution.function.regex.RegexNode.Sequence;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The longest text that every match contains, which may be empty. A search for it rejects most rows faster than an automaton.
@@ -30,7 +30,8 @@ record RequiredLiteral(SubstringSearch search, boolean isPrefix) {
                 isFirstRun = false;
             }
         }
-        return new RequiredLiteral(new SubstringSearch(longest.toString().getBytes(StandardCharsets.UTF_8), ignoresCase), isPrefix);
+        return new RequiredLiteral(
+                new SubstringSearch(longest.toString().getBytes(StandardCharsets.UTF_8), ignoresCase), isPrefix);
     }
 
     /** Returns the nodes that match one after another, without their sequences and groups. */

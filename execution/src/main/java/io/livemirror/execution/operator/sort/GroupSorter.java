@@ -1,19 +1,20 @@
 package io.livemirror.execution.operator.sort;
 
-import io.livemirror.execution.operator.BatchSink;
-import io.livemirror.execution.plan.SortKey;
-import io.livemirror.execution.operator.PartitionedRows;
-import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.execution.memory.MemoryReservation;
-import io.livemirror.execution.operator.RowProducer;
-import java.util.function.Supplier;
-import io.livemirror.core.type.DataType;
-import java.util.stream.IntStream;
-import io.livemirror.execution.operator.OperatorContext;
-import java.util.List;
-import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.PartitionedRows;
+import io.livemirror.execution.operator.RowProducer;
+import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.plan.SortKey;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
 /**
  * Sorts the rows of each group, in no order of the groups. It divides them by the hash of the group keys and sorts each
  * partition once, where a full sort would sort runs and then merge them.
@@ -47,7 +48,10 @@ public final class GroupSorter {
             sort.produceGroups(input, 0, sinkFactory);
             return;
         }
-        List<Integer> groupColumns = getOrder().getKeys().stream().limit(groupKeyCount).map(SortKey::column).toList();
+        List<Integer> groupColumns = getOrder().getKeys().stream()
+                .limit(groupKeyCount)
+                .map(SortKey::column)
+                .toList();
         PartitionedRows rows = new PartitionedRows(inputTypes, KeyColumns.ofInput(inputTypes, groupColumns), context);
         input.produceRows(List.of(), rows::createWriter);
         int partitionCount = rows.getPartitionCount();
@@ -56,14 +60,21 @@ public final class GroupSorter {
         if (IntStream.range(0, partitionCount).mapToLong(rows::getRowCount).sum() >= MIN_PARTITIONED_ROW_COUNT) {
             List<Integer> indexes = rows.listPartitionsBySize();
             context.runPipeline(
-                    MorselSource.ofReader(indexes.size(), (rank, sink) -> isSorted[indexes.get(rank)] = trySortPartition(rows, indexes.get(rank), sink)),
+                    MorselSource.ofReader(
+                            indexes.size(),
+                            (rank, sink) ->
+                                    isSorted[indexes.get(rank)] = trySortPartition(rows, indexes.get(rank), sink)),
                     sinks);
         }
-        List<Integer> remaining = rows.listPartitionsBySize().stream().filter(index -> !isSorted[index]).toList();
+        List<Integer> remaining = rows.listPartitionsBySize().stream()
+                .filter(index -> !isSorted[index])
+                .toList();
         sort.produceGroups(
                 (_, sortSinks) -> {
                     context.runPipeline(
-                            MorselSource.ofReader(remaining.size(), (rank, sink) -> rows.readPartition(remaining.get(rank), sink::accept)),
+                            MorselSource.ofReader(
+                                    remaining.size(),
+                                    (rank, sink) -> rows.readPartition(remaining.get(rank), sink::accept)),
                             sortSinks);
                     rows.close();
                 },
@@ -77,7 +88,8 @@ public final class GroupSorter {
         long rowCount = rows.getRowCount(partitionIndex);
         try (MemoryReservation reservation = context.createReservation()) {
             // The keys and the doubling of the builder can each take as much as the rows.
-            if (byteCount > MAX_PARTITION_BYTES || !reservation.tryResize(3 * byteCount + RowSorter.WORKING_BYTES_PER_ROW * rowCount)) {
+            if (byteCount > MAX_PARTITION_BYTES
+                    || !reservation.tryResize(3 * byteCount + RowSorter.WORKING_BYTES_PER_ROW * rowCount)) {
                 return false;
             }
             BatchBuilder builder = new BatchBuilder(getOrder().getExtendedTypes(), (int) rowCount);
@@ -85,7 +97,9 @@ public final class GroupSorter {
                 builder.appendAll(getOrder().extendBatch(batch));
                 reservation.resize(Math.max(reservation.getReservedBytes(), builder.getRetainedBytes()), "a sort");
             });
-            MemoryRun.sortBatch(getOrder(), builder.build(), SortOperator.NO_LIMIT, context).toBatches().readBatches(sink, context);
+            MemoryRun.sortBatch(getOrder(), builder.build(), SortOperator.NO_LIMIT, context)
+                    .toBatches()
+                    .readBatches(sink, context);
             return true;
         }
     }

@@ -4,7 +4,6 @@ import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.operator.RowSearch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -72,8 +71,7 @@ final class KeyRanges {
                     order, slices.stream().map(MemoryRun::toBatches).toList(), SortOperator.NO_LIMIT, sink, context);
         }
         BatchBuilder rows = new BatchBuilder(order.getExtendedTypes(), (int) rowCount);
-        slices.forEach(
-                slice -> rows.appendAll(slice.reader().readRows(slice.start(), slice.end())));
+        slices.forEach(slice -> rows.appendAll(slice.reader().readRows(slice.start(), slice.end())));
         SortedRun sorted = MemoryRun.sortBatch(order, rows.build(), SortOperator.NO_LIMIT, context)
                 .toBatches();
         return sink -> sorted.readBatches(sink, context);
@@ -84,6 +82,6 @@ final class KeyRanges {
             return rangeIndex == 0 ? 0 : run.run().end();
         }
         Key splitter = splitters.get(rangeIndex - 1);
-return run.findRow(order, splitter.vectors, splitter.row);
+        return run.findRow(order, splitter.vectors, splitter.row);
     }
 }

@@ -1,8 +1,9 @@
 package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.vector.Batch;
-import java.util.Arrays;
 import io.livemirror.execution.operator.OperatorContext;
+import java.util.Arrays;
+
 /** The extended rows from {@code start} to before {@code end} of a sorted run, on the heap or in native memory. */
 record MemoryRun(RowReader reader, int start, int end, long bytesPerRow) {
     @FunctionalInterface

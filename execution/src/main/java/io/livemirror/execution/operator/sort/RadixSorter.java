@@ -1,6 +1,7 @@
 package io.livemirror.execution.operator.sort;
 
 import io.livemirror.core.thread.ThreadBudget;
+
 /**
  * A stable sort of unsigned 64-bit keys, each with a row index. It radix-sorts only as many leading bits as separate most
  * of the keys, and then the runs that are equal in those.

@@ -30,7 +30,7 @@ final class RowSorter {
     private final OperatorContext context;
     private final int[] rows;
     private final long[] prefixes;
-private final RadixSorter prefixSorter;
+    private final RadixSorter prefixSorter;
 
     private RowSorter(SortOrder order, Batch extended, OperatorContext context) {
         this.order = order;
@@ -81,9 +81,13 @@ private final RadixSorter prefixSorter;
                             ? longs.values()[rows[index]] ^ Long.MIN_VALUE
                             : readPrefix((BytesVector) key, rows[index], byteOffset));
         }
-if (end - start >= MIN_YIELDING_ROWS) {context.yieldToScheduler();}
-prefixSorter.sortRange(start, end);
-if (key instanceof LongVector && keyIndex == keys.length - 1) {return;}
+        if (end - start >= MIN_YIELDING_ROWS) {
+            context.yieldToScheduler();
+        }
+        prefixSorter.sortRange(start, end);
+        if (key instanceof LongVector && keyIndex == keys.length - 1) {
+            return;
+        }
         for (int runStart = start, runEnd; runStart < end; runStart = runEnd) {
             long prefix = prefixes[runStart];
             runEnd = runStart + 1;
@@ -115,7 +119,7 @@ if (key instanceof LongVector && keyIndex == keys.length - 1) {return;}
     /** Moves the rows whose flag equals {@code leadingFlag} to the front, and returns the index after them. */
     private int partitionRows(int start, int end, boolean[] flags, boolean leadingFlag) {
         int boundary = start;
-int[] rowBuffer = new int[end - start];
+        int[] rowBuffer = new int[end - start];
         int trailingCount = 0;
         for (int index = start; index < end; index++) {
             int row = rows[index];

@@ -1,15 +1,15 @@
 package io.livemirror.execution.operator.sort;
 
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.execution.memory.NativeRows;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.NativeRows;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
@@ -46,8 +46,8 @@ public final class SortOperator {
 
     /** Larger runs miss the cache when they are sorted, and their arrays are slow to grow. */
     private static final long MAX_RUN_BYTES = 4 << 20;
-/** From this limit on, the threads compute their threshold together. */
-private static final int MIN_POOLED_ROW_LIMIT = 2048;
+    /** From this limit on, the threads compute their threshold together. */
+    private static final int MIN_POOLED_ROW_LIMIT = 2048;
 
     private final List<DataType> inputTypes;
     private final SortOrder order;
@@ -159,9 +159,9 @@ private static final int MIN_POOLED_ROW_LIMIT = 2048;
         private final MemoryReservation reservation = context.createReservation();
         private BatchBuilder rows = new BatchBuilder(order.getExtendedTypes());
         private ColumnVector @Nullable [] lastKeys;
-private @Nullable ColumnVector lastNumerics;
+        private @Nullable ColumnVector lastNumerics;
         private int lastRow;
-private long runBytes;
+        private long runBytes;
         private int[] selection = new int[0];
 
         @Override
@@ -172,78 +172,99 @@ private long runBytes;
             } else {
                 int candidateCount = selectCandidates(extended);
                 rows.appendSelected(extended, selection, 0, candidateCount);
-if (threshold != null && rowLimit >= MIN_POOLED_ROW_LIMIT && rowLimit <= MAX_CUT_ROW_LIMIT) {
-threshold.poolKeys((LongVector) order.getKeyVectors(extended)[0], selection, candidateCount);
-}
+                if (threshold != null && rowLimit >= MIN_POOLED_ROW_LIMIT && rowLimit <= MAX_CUT_ROW_LIMIT) {
+                    threshold.poolKeys((LongVector) order.getKeyVectors(extended)[0], selection, candidateCount);
+                }
                 long surplusCount = rows.getRowCount() - rowLimit;
-                if (rowLimit <= MAX_CUT_ROW_LIMIT && surplusCount >= rowLimit
+                if (rowLimit <= MAX_CUT_ROW_LIMIT
+                        && surplusCount >= rowLimit
                         && (surplusCount >= MIN_ROWS_BETWEEN_CUTS
                                 || rows.getRetainedBytes() >= SplittingSink.TARGET_BATCH_BYTES)) {
                     cutRows();
                 }
             }
-runBytes += rowLimit > MAX_CUT_ROW_LIMIT ? extended.measureBytes() : 0;
+            runBytes += rowLimit > MAX_CUT_ROW_LIMIT ? extended.measureBytes() : 0;
             long byteCount = rows.getRetainedBytes() + (long) RowSorter.WORKING_BYTES_PER_ROW * rows.getRowCount();
             if (byteCount > RowBuffer.UNRESERVED_BYTES && !reservation.tryResize(byteCount)) {
-storeRun();
-rows = new BatchBuilder(order.getExtendedTypes());
-reservation.close();
-} else if (rowLimit > MAX_CUT_ROW_LIMIT && runBytes > MAX_RUN_BYTES) {
-storeRun();
-rows.clear();
-}
+                storeRun();
+                rows = new BatchBuilder(order.getExtendedTypes());
+                reservation.close();
+            } else if (rowLimit > MAX_CUT_ROW_LIMIT && runBytes > MAX_RUN_BYTES) {
+                storeRun();
+                rows.clear();
+            }
         }
 
         @Override
         public void finish() {
-if (rows.getRowCount() > 0 && rows.getRetainedBytes() <= RowBuffer.UNRESERVED_BYTES) {
-Batch batch = rows.build();
-int[] sortedRows = RowSorter.sortRows(order, batch, context);
-memoryRuns.add(new IndexedRun(MemoryRun.ofPermutation(batch, sortedRows, rowLimit), order.getKeyVectors(IndexedRun.selectIndexRows(batch, sortedRows))));
-} else { storeRun(); }
-rows = new BatchBuilder(order.getExtendedTypes());
-reservation.close();
-}
+            if (rows.getRowCount() > 0 && rows.getRetainedBytes() <= RowBuffer.UNRESERVED_BYTES) {
+                Batch batch = rows.build();
+                int[] sortedRows = RowSorter.sortRows(order, batch, context);
+                memoryRuns.add(new IndexedRun(
+                        MemoryRun.ofPermutation(batch, sortedRows, rowLimit),
+                        order.getKeyVectors(IndexedRun.selectIndexRows(batch, sortedRows))));
+            } else {
+                storeRun();
+            }
+            rows = new BatchBuilder(order.getExtendedTypes());
+            reservation.close();
+        }
 
-/** Sorts the rows into native memory or, if that is short, to disk. */
-private void storeRun() {
-runBytes = 0;
-Batch batch = buildCandidates();
-if (batch.rowCount() == 0) {return;}
-int[] sortedRows = RowSorter.sortRows(order, batch, context);
-MemoryRun run = MemoryRun.ofPermutation(batch, sortedRows, rowLimit);
-Batch indexRows = IndexedRun.selectIndexRows(batch, sortedRows);
-MemoryReservation runReservation = context.createReservation();
-NativeRows copy = runReservation.tryResize(indexRows.measureBytes()) ? NativeRows.tryCopyRows(batch, sortedRows, runReservation.createNativeBuffer()) : null;
-if (copy == null) {
-runReservation.close();
-diskRuns.add(SortedRun.writeRun(getSpillFile(), sink -> run.toBatches().readBatches(sink, context)));
-} else {
-memoryRuns.add(new IndexedRun(new MemoryRun(copy::readRows, 0, run.end(), run.bytesPerRow()), order.getKeyVectors(BatchBuilder.copyBatch(order.getExtendedTypes(), indexRows))));
-}
-}
+        /** Sorts the rows into native memory or, if that is short, to disk. */
+        private void storeRun() {
+            runBytes = 0;
+            Batch batch = buildCandidates();
+            if (batch.rowCount() == 0) {
+                return;
+            }
+            int[] sortedRows = RowSorter.sortRows(order, batch, context);
+            MemoryRun run = MemoryRun.ofPermutation(batch, sortedRows, rowLimit);
+            Batch indexRows = IndexedRun.selectIndexRows(batch, sortedRows);
+            MemoryReservation runReservation = context.createReservation();
+            NativeRows copy = runReservation.tryResize(indexRows.measureBytes())
+                    ? NativeRows.tryCopyRows(batch, sortedRows, runReservation.createNativeBuffer())
+                    : null;
+            if (copy == null) {
+                runReservation.close();
+                diskRuns.add(SortedRun.writeRun(
+                        getSpillFile(), sink -> run.toBatches().readBatches(sink, context)));
+            } else {
+                memoryRuns.add(new IndexedRun(
+                        new MemoryRun(copy::readRows, 0, run.end(), run.bytesPerRow()),
+                        order.getKeyVectors(BatchBuilder.copyBatch(order.getExtendedTypes(), indexRows))));
+            }
+        }
 
-/** Returns the collected rows, without those that the threshold has rejected since. */
-private Batch buildCandidates() {
-Batch batch = rows.build();
-if (threshold == null) {return batch;}
-int[] candidates = new int[batch.rowCount()];
-return batch.select(candidates, threshold.selectRows((LongVector) order.getKeyVectors(batch)[0], batch.rowCount(), candidates));
-}
+        /** Returns the collected rows, without those that the threshold has rejected since. */
+        private Batch buildCandidates() {
+            Batch batch = rows.build();
+            if (threshold == null) {
+                return batch;
+            }
+            int[] candidates = new int[batch.rowCount()];
+            return batch.select(
+                    candidates,
+                    threshold.selectRows((LongVector) order.getKeyVectors(batch)[0], batch.rowCount(), candidates));
+        }
 
-/** The key of a wide numeric is slow to compute, so most rows are rejected by their value. */
-private Batch rejectByNumeric(Batch batch) {
-if (lastNumerics == null) {return batch;}
-SortKey key = order.getKeys().getFirst();
-ColumnVector values = batch.columns()[key.column()];
-int sign = key.isDescending() ? -1 : 1;
-int[] candidates = new int[batch.rowCount()];
-int count = 0;
-for (int row = 0; row < candidates.length; row++) {
-if (values.isNull(row) || sign * ValueOrder.compare(DataType.NUMERIC, values, row, lastNumerics, lastRow) <= 0) {candidates[count++] = row;}
-}
-return batch.select(candidates, count);
-}
+        /** The key of a wide numeric is slow to compute, so most rows are rejected by their value. */
+        private Batch rejectByNumeric(Batch batch) {
+            if (lastNumerics == null) {
+                return batch;
+            }
+            SortKey key = order.getKeys().getFirst();
+            ColumnVector values = batch.columns()[key.column()];
+            int sign = key.isDescending() ? -1 : 1;
+            int[] candidates = new int[batch.rowCount()];
+            int count = 0;
+            for (int row = 0; row < candidates.length; row++) {
+                if (values.isNull(row)
+                        || sign * ValueOrder.compare(DataType.NUMERIC, values, row, lastNumerics, lastRow) <= 0) {
+                    candidates[count++] = row;
+                }
+            }
+            return batch.select(candidates, count);
+        }
 
         private int selectCandidates(Batch extended) {
             int rowCount = extended.rowCount();
@@ -270,20 +291,24 @@ return batch.select(candidates, count);
         }
 
         private void cutRows() {
-SortedRun run = MemoryRun.sortBatch(order, buildCandidates(), rowLimit, context).toBatches();
-rows = new BatchBuilder(order.getExtendedTypes());
-run.readBatches(rows::appendAll, context);
-if (rows.getRowCount() < rowLimit) {return;}
+            SortedRun run = MemoryRun.sortBatch(order, buildCandidates(), rowLimit, context)
+                    .toBatches();
+            rows = new BatchBuilder(order.getExtendedTypes());
+            run.readBatches(rows::appendAll, context);
+            if (rows.getRowCount() < rowLimit) {
+                return;
+            }
             ColumnVector[] keys = order.getKeyVectors(rows.build());
             lastKeys = keys;
             lastRow = rows.getRowCount() - 1;
             if (threshold != null && !keys[0].isNull(lastRow)) {
                 threshold.narrowRange(((LongVector) keys[0]).values()[lastRow]);
             } else if (keys.length > 0) {
-int column = order.getKeys().getFirst().column();
-lastNumerics = inputTypes.get(column).kind() == TypeKind.NUMERIC && !keys[0].isNull(lastRow) ? rows.build().columns()[column] : null;
-}
+                int column = order.getKeys().getFirst().column();
+                lastNumerics = inputTypes.get(column).kind() == TypeKind.NUMERIC && !keys[0].isNull(lastRow)
+                        ? rows.build().columns()[column]
+                        : null;
+            }
         }
-
     }
 }

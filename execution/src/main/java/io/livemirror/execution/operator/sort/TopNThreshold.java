@@ -1,64 +1,73 @@
 package io.livemirror.execution.operator.sort;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Arrays;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.SortKey;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The range of first-key values that can still be among the top N rows. All threads of a top-N narrow it. */
 final class TopNThreshold implements ValueFilter {
     private final SortKey key;
     private volatile Bounds bounds = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE, true);
 
-private final int rowLimit;
-/** The best keys of all threads, inverted if the order is descending. */
-private long[] pooledKeys = {};
-private int pooledCount;
+    private final int rowLimit;
+    /** The best keys of all threads, inverted if the order is descending. */
+    private long[] pooledKeys = {};
 
-TopNThreshold(SortKey key, long rowLimit) {
-this.key = key;
-this.rowLimit = (int) Math.min(rowLimit, Integer.MAX_VALUE);
-}
+    private int pooledCount;
 
-/** Counts the keys of rows that a thread keeps. With a large N, no one thread may ever have that many. */
-synchronized void poolKeys(LongVector keys, int[] selection, int count) {
-long inversion = key.isDescending() ? -1 : 0;
-if (pooledKeys.length < pooledCount + count) { pooledKeys = Arrays.copyOf(pooledKeys, 2 * pooledCount + count); }
-for (int index = 0; index < count; index++) {
-if (!keys.isNull(selection[index])) { pooledKeys[pooledCount++] = keys.values()[selection[index]] ^ inversion; }
-}
-if (pooledCount >= 2L * rowLimit) {
-narrowRange(keepLowestKeys() ^ inversion);
-}
-}
+    TopNThreshold(SortKey key, long rowLimit) {
+        this.key = key;
+        this.rowLimit = (int) Math.min(rowLimit, Integer.MAX_VALUE);
+    }
 
-/** Quickselect, with partitioning that does not branch on the keys. Returns the highest key that it keeps. */
-private long keepLowestKeys() {
-int start = 0;
-int end = pooledCount;
-pooledCount = rowLimit;
-while (true) {
-long pivot = pooledKeys[ThreadLocalRandom.current().nextInt(start, end)];
-int lowerEnd = pivot == Long.MIN_VALUE ? start : partitionKeys(start, end, pivot - 1);
-if (lowerEnd >= rowLimit) { end = lowerEnd; } else {
-start = partitionKeys(lowerEnd, end, pivot);
-if (start >= rowLimit) {return pivot;}
-}
-}
-}
+    /** Counts the keys of rows that a thread keeps. With a large N, no one thread may ever have that many. */
+    synchronized void poolKeys(LongVector keys, int[] selection, int count) {
+        long inversion = key.isDescending() ? -1 : 0;
+        if (pooledKeys.length < pooledCount + count) {
+            pooledKeys = Arrays.copyOf(pooledKeys, 2 * pooledCount + count);
+        }
+        for (int index = 0; index < count; index++) {
+            if (!keys.isNull(selection[index])) {
+                pooledKeys[pooledCount++] = keys.values()[selection[index]] ^ inversion;
+            }
+        }
+        if (pooledCount >= 2L * rowLimit) {
+            narrowRange(keepLowestKeys() ^ inversion);
+        }
+    }
 
-private int partitionKeys(int start, int end, long maxLeadingKey) {
-long[] keys = pooledKeys;
-int boundary = start;
-for (int index = start; index < end; index++) {
-long value = keys[index];
-keys[index] = keys[boundary];
-keys[boundary] = value;
-boundary += value <= maxLeadingKey ? 1 : 0;
-}
-return boundary;
-}
+    /** Quickselect, with partitioning that does not branch on the keys. Returns the highest key that it keeps. */
+    private long keepLowestKeys() {
+        int start = 0;
+        int end = pooledCount;
+        pooledCount = rowLimit;
+        while (true) {
+            long pivot = pooledKeys[ThreadLocalRandom.current().nextInt(start, end)];
+            int lowerEnd = pivot == Long.MIN_VALUE ? start : partitionKeys(start, end, pivot - 1);
+            if (lowerEnd >= rowLimit) {
+                end = lowerEnd;
+            } else {
+                start = partitionKeys(lowerEnd, end, pivot);
+                if (start >= rowLimit) {
+                    return pivot;
+                }
+            }
+        }
+    }
+
+    private int partitionKeys(int start, int end, long maxLeadingKey) {
+        long[] keys = pooledKeys;
+        int boundary = start;
+        for (int index = start; index < end; index++) {
+            long value = keys[index];
+            keys[index] = keys[boundary];
+            keys[boundary] = value;
+            boundary += value <= maxLeadingKey ? 1 : 0;
+        }
+        return boundary;
+    }
 
     /** States that N rows sort at or before {@code value}. */
     synchronized void narrowRange(long value) {

@@ -49,7 +49,10 @@ final class FrameAggregator implements AutoCloseable {
     /** Returns the result for each row of {@code page}. */
     ColumnVector aggregateFrames(Page page, FrameRanges frames) {
         frames.advanceToPage(page);
-if (frames.findContiguousFrames(call) instanceof SlidingAggregates sliding && sliding.tryAggregate(this::createAccumulator) instanceof ColumnVector slidingResults) {return slidingResults;}
+        if (frames.findContiguousFrames(call) instanceof SlidingAggregates sliding
+                && sliding.tryAggregate(this::createAccumulator) instanceof ColumnVector slidingResults) {
+            return slidingResults;
+        }
         int[] ranges = new int[FrameRanges.BOUNDARY_COUNT];
         int[] previousRanges = new int[FrameRanges.BOUNDARY_COUNT];
         int[] groupIds = new int[page.batch().rowCount()];

@@ -1,7 +1,5 @@
 package io.livemirror.execution.operator.window;
 
-import io.livemirror.execution.plan.AggregateCall;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.ValueOrder;
@@ -11,11 +9,13 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.operator.RowSearch;
 import io.livemirror.execution.operator.window.WindowRows.Page;
+import io.livemirror.execution.plan.AggregateCall;
 import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.plan.WindowFrame;
 import io.livemirror.execution.plan.WindowFrame.Bound;
 import io.livemirror.execution.plan.WindowFrame.BoundKind;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The frame of each row of one page of {@link WindowRows}. An exclusion splits a frame into up to three ranges of rows. */
 final class FrameRanges {
@@ -46,10 +46,14 @@ final class FrameRanges {
         ends = computeBoundaries(frame.end(), true, ends[ends.length - 1]);
     }
 
-/** Returns the frames of {@code call} if each is one range of the only page, and otherwise null. */
-@Nullable SlidingAggregates findContiguousFrames(AggregateCall call) {
-return frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS && input.rows().getPageCount() == 1 ? new SlidingAggregates(call, page.batch(), starts, ends) : null;
-}
+    /** Returns the frames of {@code call} if each is one range of the only page, and otherwise null. */
+    @Nullable
+    SlidingAggregates findContiguousFrames(AggregateCall call) {
+        return frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS
+                        && input.rows().getPageCount() == 1
+                ? new SlidingAggregates(call, page.batch(), starts, ends)
+                : null;
+    }
 
     /** Writes the start and the exclusive end of each of three ascending, possibly empty, ranges to {@code ranges}. */
     void getRanges(int row, int[] ranges) {

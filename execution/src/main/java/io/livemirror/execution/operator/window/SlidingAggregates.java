@@ -1,17 +1,18 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.aggregate.Accumulator;
-import io.livemirror.execution.plan.AggregateCall;
-import io.livemirror.core.type.DataType;
 import io.livemirror.execution.function.LongArithmetic;
+import io.livemirror.execution.plan.AggregateCall;
 import java.util.function.Supplier;
-import io.livemirror.core.type.TypeKind;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.core.type.ValueOrder;
+
 /**
  * Window aggregates that take constant time per row, whatever the width of the frames: exact sums as differences of
  * prefix sums, and extrema with a queue of candidates. The frame of row {@code i} is from {@code starts[i]} to before
@@ -44,7 +45,10 @@ record SlidingAggregates(AggregateCall call, Batch rows, int[] starts, int[] end
         TypeKind kind = call.argumentTypes().getFirst().kind();
         if (!(kind.isInteger() || kind == TypeKind.NUMERIC)
                 || !(getArgument() instanceof LongVector values)
-                || LongArithmetic.measureBits(values.values(), rowCount) + Integer.SIZE - Integer.numberOfLeadingZeros(rowCount) > MAX_SUM_BITS) {
+                || LongArithmetic.measureBits(values.values(), rowCount)
+                                + Integer.SIZE
+                                - Integer.numberOfLeadingZeros(rowCount)
+                        > MAX_SUM_BITS) {
             return null;
         }
         Accumulator accumulator = accumulatorFactory.get();
@@ -89,7 +93,8 @@ record SlidingAggregates(AggregateCall call, Batch rows, int[] starts, int[] end
             }
             for (; nextRow < ends[row]; nextRow++) {
                 if (isIgnored == null || !isIgnored[nextRow]) {
-                    while (tail > head && sign * ValueOrder.compare(type, values, nextRow, values, queue[tail - 1]) >= 0) {
+                    while (tail > head
+                            && sign * ValueOrder.compare(type, values, nextRow, values, queue[tail - 1]) >= 0) {
                         tail--;
                     }
                     queue[tail++] = nextRow;
@@ -105,7 +110,8 @@ record SlidingAggregates(AggregateCall call, Batch rows, int[] starts, int[] end
 
     /** Returns the rows whose argument is null or that the FILTER rejects, or null if there are none. */
     private boolean @Nullable [] findIgnoredRows() {
-        boolean[] nulls = call.argumentColumns().isEmpty() ? null : getArgument().nulls();
+        boolean[] nulls =
+                call.argumentColumns().isEmpty() ? null : getArgument().nulls();
         if (call.filterColumn() == AggregateCall.NO_FILTER) {
             return nulls;
         }

@@ -1,8 +1,8 @@
 package io.livemirror.execution.operator.window;
 
-import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
@@ -79,14 +79,19 @@ final class WindowFunctions {
         int argumentCount = call.argumentColumns().size();
         int rowCount = page.batch().rowCount();
         LongVector offsets = argumentCount > 1 ? (LongVector) getArgument(page, 1) : Vectors.repeatLong(1, rowCount);
-if (argumentCount <= 2 && input.rows().getPageCount() == 1) {
-int[] targets = new int[rowCount];
-for (int row = 0; row < rowCount; row++) {
-long target = row + direction * offsets.values()[row];
-targets[row] = offsets.isNull(row) || target < 0 || target >= rowCount || partitions.getRunIndex((int) target) != partitions.getRunIndex(row) ? NO_ROW : (int) target;
-}
-return selectOrNull(getArgument(page, 0), targets);
-}
+        if (argumentCount <= 2 && input.rows().getPageCount() == 1) {
+            int[] targets = new int[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                long target = row + direction * offsets.values()[row];
+                targets[row] = offsets.isNull(row)
+                                || target < 0
+                                || target >= rowCount
+                                || partitions.getRunIndex((int) target) != partitions.getRunIndex(row)
+                        ? NO_ROW
+                        : (int) target;
+            }
+            return selectOrNull(getArgument(page, 0), targets);
+        }
         VectorBuilder results = new VectorBuilder(call.resultType(), rowCount);
         for (int index = 0; index < rowCount; index++) {
             int row = page.firstRow() + index;
@@ -104,18 +109,20 @@ return selectOrNull(getArgument(page, 0), targets);
         return results.build();
     }
 
-/** Returns the values at {@code rows}, or null for {@link #NO_ROW}. It overwrites {@code rows}. */
-static ColumnVector selectOrNull(ColumnVector values, int[] rows) {
-boolean[] nulls = new boolean[rows.length];
-for (int index = 0; index < rows.length; index++) {
-nulls[index] = rows[index] == NO_ROW || values.isNull(rows[index]);
-rows[index] = Math.max(rows[index], 0);
-}
-ColumnVector selected = values.select(rows, rows.length);
-if (selected instanceof LongVector longs) {return new LongVector(longs.values(), nulls, longs.scale());}
-BytesVector bytes = Vectors.toBytes(selected, rows.length);
-return new BytesVector(bytes.data(), bytes.starts(), bytes.lengths(), nulls);
-}
+    /** Returns the values at {@code rows}, or null for {@link #NO_ROW}. It overwrites {@code rows}. */
+    static ColumnVector selectOrNull(ColumnVector values, int[] rows) {
+        boolean[] nulls = new boolean[rows.length];
+        for (int index = 0; index < rows.length; index++) {
+            nulls[index] = rows[index] == NO_ROW || values.isNull(rows[index]);
+            rows[index] = Math.max(rows[index], 0);
+        }
+        ColumnVector selected = values.select(rows, rows.length);
+        if (selected instanceof LongVector longs) {
+            return new LongVector(longs.values(), nulls, longs.scale());
+        }
+        BytesVector bytes = Vectors.toBytes(selected, rows.length);
+        return new BytesVector(bytes.data(), bytes.starts(), bytes.lengths(), nulls);
+    }
 
     private ColumnVector computeFrameValues() {
         frames.advanceToPage(page);

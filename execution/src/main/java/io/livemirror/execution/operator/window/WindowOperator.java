@@ -1,6 +1,5 @@
 package io.livemirror.execution.operator.window;
 
-import io.livemirror.execution.operator.sort.GroupSorter;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
@@ -13,7 +12,7 @@ import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.RowSearch;
-import io.livemirror.execution.operator.sort.SortOperator;
+import io.livemirror.execution.operator.sort.GroupSorter;
 import io.livemirror.execution.operator.window.WindowRows.Page;
 import io.livemirror.execution.plan.PlanNode.Window;
 import io.livemirror.execution.plan.PlanNodes;
