@@ -164,7 +164,7 @@ public final class NumericVectors {
     /** Returns the number of decimal digits of a {@code magnitude} that is not negative; 0 has none. */
     public static int countDigits(long magnitude) {
         // 1233 / 4096 is just below the decimal logarithm of 2.
-        int estimate = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 >>> 12;
+        int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
         return magnitude >= Numeric.getPowerOfTen(estimate) ? estimate + 1 : estimate;
     }
 }

@@ -47,7 +47,7 @@ class VectorKernelTest {
                     databases.compareQuery(query, true, Set.of(Verdict.SAME_ROWS, Verdict.SAME_ERROR));
                 }
             }
-            assertThat(databases.checkComparisons().get(Verdict.SAME_ROWS)).isGreaterThan(4 * ROUND_COUNT);
+            assertThat(databases.checkComparisons().get(Verdict.SAME_ROWS)).isGreaterThan(4L * ROUND_COUNT);
         }
     }
 

@@ -14,6 +14,7 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -149,15 +150,25 @@ final class JsonAccessors {
         return ARRAY_INDEX.matcher(step).matches() ? Integer.valueOf(step.strip()) : null;
     }
 
+    /** With duplicate keys, the last value that has the whole path counts. */
     private static @Nullable String findPath(String json, List<?> path) {
-        String part = json;
-        for (Object element : path) {
-            if (part == null || !(element instanceof String step)) {
-                return null;
-            }
-            Integer index = part.startsWith("[") ? parseIndex(step) : null;
-            part = index != null ? findElement(part, index) : findField(part, step);
+        if (path.isEmpty()) {
+            return json;
         }
-        return part;
+        if (!(path.getFirst() instanceof String step)) {
+            return null;
+        }
+        List<?> rest = path.subList(1, path.size());
+        if (json.startsWith("{")) {
+            return JsonParser.splitMembers(json).reversed().stream()
+                    .filter(member -> member.key().equals(step))
+                    .map(member -> findPath(member.text(), rest))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        }
+        Integer index = parseIndex(step);
+        String element = index == null ? null : findElement(json, index);
+        return element == null ? null : findPath(element, rest);
     }
 }

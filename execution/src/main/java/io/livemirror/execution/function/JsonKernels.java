@@ -176,7 +176,6 @@ final class JsonKernels {
         };
     }
 
-    /** The last of duplicate keys counts. */
     private static long findField(byte[] data, int start, int end, byte[] quotedKey, boolean hasUniqueKeys) {
         long found = NULL_SLICE;
         if (data[start] != '{') {
@@ -188,7 +187,7 @@ final class JsonKernels {
             int valueStart = skipWhitespace(data, skipWhitespace(data, keyEnd) + 1);
             int valueEnd = skipValue(data, valueStart, end);
             if (Arrays.equals(data, keyStart, keyEnd, quotedKey, 0, quotedKey.length)) {
-                found = packSlice(valueStart, valueEnd);
+                found = found == NULL_SLICE ? packSlice(valueStart, valueEnd) : UNDECIDED;
             }
             keyStart = skipSeparator(data, valueEnd);
         }

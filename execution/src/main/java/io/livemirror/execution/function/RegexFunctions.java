@@ -263,9 +263,11 @@ final class RegexFunctions {
         return (data, start, end, output) -> {
             regex.startSearch(data, start, end - start, firstIndex);
             int position = start;
-            for (int number = 1;
-                    (occurrence == 0 || number <= occurrence) && regex.findNextMatch() instanceof RegexMatch match;
-                    number++) {
+            for (int number = 1; occurrence == 0 || number <= occurrence; number++) {
+                RegexMatch match = regex.findNextMatch();
+                if (match == null) {
+                    break;
+                }
                 if (number >= occurrence) {
                     output.appendRange(data, position, match.getStart(0));
                     appendReplacement(replacement, match, data, output);

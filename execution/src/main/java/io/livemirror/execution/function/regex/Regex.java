@@ -98,7 +98,11 @@ public final class Regex {
     public List<RegexMatch> findMatches(byte[] text, int firstIndex, int maxCount) {
         startSearch(text, 0, text.length, firstIndex);
         List<RegexMatch> matches = new ArrayList<>();
-        while (matches.size() < maxCount && findNextMatch() instanceof RegexMatch match) {
+        while (matches.size() < maxCount) {
+            RegexMatch match = findNextMatch();
+            if (match == null) {
+                break;
+            }
             ThreadBudget.reserveForObjects(matches.size() * (1L + groupCount / Long.BYTES));
             matches.add(match);
         }

@@ -49,8 +49,9 @@ final class FrameAggregator implements AutoCloseable {
     /** Returns the result for each row of {@code page}. */
     ColumnVector aggregateFrames(Page page, FrameRanges frames) {
         frames.advanceToPage(page);
-        if (frames.findContiguousFrames(call) instanceof SlidingAggregates sliding
-                && sliding.tryAggregate(this::createAccumulator) instanceof ColumnVector slidingResults) {
+        SlidingAggregates sliding = frames.findContiguousFrames(call);
+        ColumnVector slidingResults = sliding == null ? null : sliding.tryAggregate(this::createAccumulator);
+        if (slidingResults != null) {
             return slidingResults;
         }
         int[] ranges = new int[FrameRanges.BOUNDARY_COUNT];
