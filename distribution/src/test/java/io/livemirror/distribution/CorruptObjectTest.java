@@ -10,12 +10,15 @@ import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,17 +43,26 @@ class CorruptObjectTest {
         corruptFooter = new Source("corrupt_footer");
         missingFile = new Source("missing_file");
         overwrittenBlock = new Source("overwritten_block");
-        for (Source source : List.of(corruptManifest, corruptFooter, missingFile, overwrittenBlock)) {
-            source.waitForCheckpoint();
+        List<Source> sources = List.of(corruptManifest, corruptFooter, missingFile, overwrittenBlock);
+        for (Source source : sources) {
+            // After all tables exist, because each new one causes another checkpoint of every source.
+            source.sendChanges(IntStream.range(0, ROW_COUNT).mapToObj(source::formatInsert));
+        }
+        for (Source source : sources) {
+            source.waitForCheckpoint(".flush");
         }
 
-        Files.write(corruptManifest.listObjects(".checkpoint").getFirst(), new byte[100]);
+        List<Path> corruptPaths = corruptManifest.listObjects(".checkpoint");
+        for (Path path : corruptPaths) {
+            Files.write(path, new byte[100]);
+        }
         overwrittenBlock.waitForRows(IntStream.range(0, ROW_COUNT));
         overwrittenBlock.invertBytes(overwrittenBlock.backup.length / 2, 64);
         overwrittenBlock.sendChanges(
                 IntStream.range(0, ROW_COUNT).filter(id -> id % 3 != 0).mapToObj(overwrittenBlock::formatDelete));
-        overwrittenBlock.waitForCheckpoint();
-        corruptManifest.waitForCheckpoint();
+        overwrittenBlock.waitForCheckpoint(".deletions", ".rewrite");
+        // A manifest is deleted only once its replacement is committed.
+        waitUntil(() -> assertThat(corruptPaths).noneMatch(Files::exists));
 
         cluster.getProcesses().kill();
         corruptFooter.invertBytes(corruptFooter.backup.length - 30, 1);
@@ -109,7 +121,7 @@ class CorruptObjectTest {
     private static final class Source {
         final String name;
         final Path directory;
-        List<Path> manifests = List.of();
+
         Path dataFile;
         byte[] backup;
         long sequence;
@@ -123,12 +135,14 @@ class CorruptObjectTest {
                             "SELECT source_id FROM system.sources WHERE name = '%s'".formatted(name))
                     .getFirst();
             directory = cluster.getDirectory().resolve("objects/sources/" + sourceId);
-            sendChanges(IntStream.range(0, ROW_COUNT).mapToObj(this::formatInsert));
         }
 
-        void waitForCheckpoint() throws IOException {
-            waitUntil(() -> assertThat(listObjects(".checkpoint")).anyMatch(manifest -> !manifests.contains(manifest)));
-            manifests = listObjects(".checkpoint");
+        /** Waits for a manifest that was written after the first object with one of {@code suffixes}. */
+        void waitForCheckpoint(String... suffixes) throws IOException {
+            waitUntil(() -> assertThat(listObjects("").stream()
+                            .map(Path::toString)
+                            .dropWhile(path -> Arrays.stream(suffixes).noneMatch(path::endsWith)))
+                    .anyMatch(path -> path.endsWith(".checkpoint")));
             // The log entry that names the checkpoint follows it within milliseconds, and this is saved after that.
             cluster.ingest(name, formatHeartbeat(++micros)).requireSuccess();
             if (dataFile == null) {
@@ -185,7 +199,10 @@ class CorruptObjectTest {
 
         List<Path> listObjects(String suffix) throws IOException {
             try (Stream<Path> paths = Files.list(directory)) {
-                return paths.filter(path -> path.toString().endsWith(suffix)).toList();
+                return paths.filter(path -> path.toString().endsWith(suffix))
+                        .sorted(Comparator.comparing(
+                                path -> ObjectName.parseName(path.getFileName().toString())))
+                        .toList();
             }
         }
     }
