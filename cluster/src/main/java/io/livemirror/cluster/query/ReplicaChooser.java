@@ -43,17 +43,19 @@ final class ReplicaChooser {
     private final RejoiningNodes rejoiningNodes;
     private final long timestampMicros;
     private final QueryTask task;
+final long clockCatalogVersion;
     private final Map<Integer, Integer> failureCounts = new ConcurrentHashMap<>();
     private final Map<Replica, LivemirrorException> replicaErrors = new ConcurrentHashMap<>();
 
     private record Replica(int sourceId, int nodeId) {}
 
-    ReplicaChooser(QueryNode node, RemoteFragments remoteFragments, long timestampMicros, QueryTask task) {
+    ReplicaChooser(QueryNode node, RemoteFragments remoteFragments, long timestampMicros, long clockCatalogVersion, QueryTask task) {
+this.clockCatalogVersion = clockCatalogVersion;
         this.remoteFragments = remoteFragments;
         this.node = node;
         watermarks = node.watermarks();
         rejoiningNodes = node.rejoiningNodes();
-        this.timestampMicros = timestampMicros;
+        this.timestampMicros = timestampMicros - (clockCatalogVersion == 0 ? 0 : ClockSnapshots.MAX_REPORTED_LAG_MICROS);
         this.task = task;
     }
 
@@ -69,7 +71,7 @@ final class ReplicaChooser {
      */
     Map<Integer, List<SourceDefinition>> assignScan(List<SourceDefinition> sources, boolean isCached) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = assignSources(sources, Set.of(), isCached);
-        WatermarkView view = watermarks.getView();
+        WatermarkView view = getView();
         boolean isUneven = sourcesByNode.entrySet().stream()
                 .anyMatch(entry -> getSlowdown(entry.getKey(), view) > 1
                         || entry.getValue().stream()
@@ -87,7 +89,7 @@ final class ReplicaChooser {
     /** Groups {@code sources} by replicas other than {@code lateNodeId}, or returns nothing if one has no such replica now. */
     Map<Integer, List<SourceDefinition>> findAlternatives(List<SourceDefinition> sources, int lateNodeId) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
-        WatermarkView view = watermarks.getView();
+        WatermarkView view = getView();
         for (SourceDefinition source : sources) {
             int nodeId = listAlternatives(source, lateNodeId, view).findFirst().orElse(NO_NODE);
             if (nodeId == NO_NODE) {
@@ -150,7 +152,7 @@ final class ReplicaChooser {
     private Map<Integer, List<SourceDefinition>> assignSources(
             List<SourceDefinition> sources, Set<Integer> preferredNodeIds, boolean isCached) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
-        WatermarkView view = watermarks.getView();
+        WatermarkView view = getView();
         long startNanos = System.nanoTime();
         for (SourceDefinition source : sources) {
             int nodeId = chooseNode(source, view, preferredNodeIds);
@@ -183,7 +185,7 @@ final class ReplicaChooser {
                 int nodeId = source.placement().servingNodeIds().getFirst();
                 if (nodeId != assignedNodeId
                         && getWarmUpNanos(source, nodeId) > 0
-                        && watermarks.getView().listReplicas(source.id()).stream()
+                        && getView().listReplicas(source.id()).stream()
                                 .anyMatch(replica ->
                                         replica.nodeId() == nodeId && replica.watermarkMicros() >= timestampMicros)) {
                     sourcesByNode
@@ -195,7 +197,11 @@ final class ReplicaChooser {
         return sourcesByNode;
     }
 
-    int getFailureCount(int nodeId) {
+    private WatermarkView getView() {
+return clockCatalogVersion == 0 ? watermarks.getView() : watermarks.getCurrentView();
+}
+
+int getFailureCount(int nodeId) {
         return failureCounts.getOrDefault(nodeId, 0);
     }
 
@@ -219,7 +225,7 @@ final class ReplicaChooser {
         if (failureCount > 1) {
             long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(20L * failureCount);
             for (long nowNanos = System.nanoTime(); nowNanos < endNanos; nowNanos = System.nanoTime()) {
-                SnapshotChooser.waitForAdvance(watermarks, watermarks.getView(), endNanos - nowNanos, task);
+                SnapshotChooser.waitForAdvance(watermarks, getView(), endNanos - nowNanos, task);
             }
         }
     }

@@ -18,7 +18,7 @@ final class SnapshotChooser {
     private final QueryNode node;
     private final ClusterWatermarks watermarks;
     private final Clock clock;
-    private final SnapshotRules rules;
+    final SnapshotRules rules;
 
     SnapshotChooser(QueryNode node, Clock clock) {
         this.node = node;
