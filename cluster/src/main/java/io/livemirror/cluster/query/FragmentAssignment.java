@@ -10,24 +10,23 @@ import java.util.stream.Stream;
 /**
  * The sources that one node runs a fragment over, and the snapshot that it reads.
  *
- * @param clockCatalogVersion the gateway's catalog version if the timestamp is from its clock, or else 0
  * @param standbySources the node's sources that another replica reads, and whose cached aggregates it keeps to take over
  */
-record FragmentAssignment(long snapshotId, long timestampMicros, long clockCatalogVersion, List<Source> sources, List<Source> standbySources) {
+record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> sources, List<Source> standbySources) {
     /** A source whose first {@code deliveredRowCount} output rows another replica has already delivered. */
     record Source(int id, String name, long deliveredRowCount) {}
 
     static FragmentAssignment readFrom(ByteBuffer message) {
-        return new FragmentAssignment(message.getLong(), message.getLong(), message.getLong(), readSources(message), readSources(message));
+        return new FragmentAssignment(message.getLong(), message.getLong(), readSources(message), readSources(message));
     }
 
     ByteBuffer encodeAssignment() {
         int sourceBytes = Stream.concat(sources.stream(), standbySources.stream())
                 .mapToInt(source -> 2 * Integer.BYTES + Long.BYTES + 3 * source.name.length())
                 .sum();
-        ByteBuffer buffer = ByteBuffer.allocate(3 * Long.BYTES + 2 * Integer.BYTES + sourceBytes)
+        ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + sourceBytes)
                 .putLong(snapshotId)
-                .putLong(timestampMicros).putLong(clockCatalogVersion);
+                .putLong(timestampMicros);
         writeSources(buffer, sources);
         writeSources(buffer, standbySources);
         return buffer.flip();

@@ -161,19 +161,7 @@ final class FragmentWorker {
         /** {@code headerReader} runs on the query thread, and leaves the rest of the request in {@code request}. */
         synchronized void startTask(Supplier<FragmentCodec.Header> headerReader, ByteBuffer request) {
             incompleteRequest = null;
-if (assignment.clockCatalogVersion() != 0) {
-task.start(() -> {
-try {
-ClockSnapshots.waitUntilApplied(node, assignment, task);
-runFragment(headerReader, request, node.pins().pinSources(assignment, task));
-} catch (RuntimeException e) {
-requestMemory.close();
-reportFailure(FragmentFailure.fromThrowable(e));
-}
-});
-return;
-}
-try {
+            try {
                 // Pinning here, not on a query thread, keeps a wait for a core from outlasting the horizon's grace.
                 PinRegistry.PinnedSources pins = node.pins().pinSources(assignment, task);
                 task.start(() -> runFragment(headerReader, request, pins));

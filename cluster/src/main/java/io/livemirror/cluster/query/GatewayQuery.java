@@ -1,6 +1,5 @@
 package io.livemirror.cluster.query;
 
-import java.util.OptionalLong;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.error.LivemirrorException;
@@ -51,9 +50,6 @@ final class GatewayQuery {
     private final AdmissionQueue admission;
     private AdmissionQueue.@Nullable Permit permit;
     private int gatherCount;
-private boolean readsOnlySomeSources;
-private boolean usesClock;
-private volatile Runnable firstRowListener = () -> {};
     private final CountDownLatch suspendedOrEnded = new CountDownLatch(1);
     /** The snapshot of a query that returns rows while it still reads its sources. */
     private volatile @Nullable QuerySnapshot streamedSnapshot;
@@ -105,7 +101,6 @@ private volatile Runnable firstRowListener = () -> {};
         ThreadBudget.holdBytes(3 * PlanNodes.estimateRetainedBytes(request.plan()));
         PlanNodes.visitNodes(request.plan(), node -> {
             gatherCount += node instanceof Gather ? 1 : 0;
-readsOnlySomeSources |= node instanceof Gather gather && gather.sourceNames() != null;
         });
         if (gatherCount == 0
                 && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
@@ -128,18 +123,7 @@ readsOnlySomeSources |= node instanceof Gather gather && gather.sourceNames() !=
     private @Nullable PlanStatistics executeAtNewSnapshot(GatewaySnapshots.@Nullable Transaction transaction) {
         List<SourceDefinition> sources = SnapshotRules.selectSources(request.catalog(), request.snapshotOptions());
         for (int attempt = 1; ; attempt++) {
-            OptionalLong clockMicros = OptionalLong.empty();
-if (ClockSnapshots.DELAY_MICROS >= 0 && attempt == 1 && transaction == null && gatherCount > 0 && !readsOnlySomeSources && !readsAfterFirstRow(request.plan())) {
-waitForAdmission();
-clockMicros = services.chooser.rules.proposeClockSnapshot(sources, request.snapshotOptions(), services.node.watermarks().getCurrentView());
-}
-usesClock = clockMicros.isPresent();
-long timestampMicros = usesClock ? clockMicros.getAsLong() : chooseTimestamp(sources);
-firstRowListener = () -> {
-if (usesClock) {
-services.chooser.rules.recordClockSnapshot(sources, request.snapshotOptions(), timestampMicros);
-}
-};
+            long timestampMicros = chooseTimestamp(sources);
             boolean isStreamed = readsAfterFirstRow(request.plan());
             QuerySnapshot snapshot = services.snapshots.createSnapshot(
                     timestampMicros, sources, transaction != null || isStreamed, request.processId());
@@ -253,8 +237,8 @@ services.chooser.rules.recordClockSnapshot(sources, request.snapshotOptions(), t
             BindingChecker.checkScans(request, snapshot);
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
             ReplicaChooser replicas =
-                    new ReplicaChooser(node, services.remoteFragments, snapshot.getTimestampMicros(), usesClock ? request.catalog().version() : 0, task);
-query = new GatherExecution.Query(
+                    new ReplicaChooser(node, services.remoteFragments, snapshot.getTimestampMicros(), task);
+            query = new GatherExecution.Query(
                     node, services.remoteFragments, snapshot, replicas, runtime, request.estimatedRowCounts());
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());
@@ -268,7 +252,6 @@ query = new GatherExecution.Query(
     }
 
     private void outputBatch(List<DataType> types, Batch batch) {
-firstRowListener.run();
         if (batch.rowCount() > 0) {
             long batchBytes = batch.measureBytes();
             batch.splitBySize(

@@ -224,7 +224,7 @@ final class GatherExecution {
             return;
         }
         Map<Integer, List<SourceDefinition>> warmingSources = replicas.findWarmingSources(sourcesByNode);
-        List<SourceDefinition> localSources = replicas.clockCatalogVersion == 0 ? sourcesByNode.remove(node.getId()) : null;
+        List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
         List<SourceDefinition> refusedSources = List.of();
         if (localSources != null && !startLocalPart(localSources)) {
             refusedSources = localSources;
@@ -372,7 +372,8 @@ final class GatherExecution {
                         .toList();
         return new FragmentAssignment(
                 snapshot.getId(),
-                snapshot.getTimestampMicros(), replicas.clockCatalogVersion, describeSources(sources),
+                snapshot.getTimestampMicros(),
+                describeSources(sources),
                 describeSources(standbySources));
     }
 

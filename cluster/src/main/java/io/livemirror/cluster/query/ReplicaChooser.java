@@ -43,19 +43,17 @@ final class ReplicaChooser {
     private final RejoiningNodes rejoiningNodes;
     private final long timestampMicros;
     private final QueryTask task;
-final long clockCatalogVersion;
     private final Map<Integer, Integer> failureCounts = new ConcurrentHashMap<>();
     private final Map<Replica, LivemirrorException> replicaErrors = new ConcurrentHashMap<>();
 
     private record Replica(int sourceId, int nodeId) {}
 
-    ReplicaChooser(QueryNode node, RemoteFragments remoteFragments, long timestampMicros, long clockCatalogVersion, QueryTask task) {
-this.clockCatalogVersion = clockCatalogVersion;
+    ReplicaChooser(QueryNode node, RemoteFragments remoteFragments, long timestampMicros, QueryTask task) {
         this.remoteFragments = remoteFragments;
         this.node = node;
         watermarks = node.watermarks();
         rejoiningNodes = node.rejoiningNodes();
-        this.timestampMicros = timestampMicros - (clockCatalogVersion == 0 ? 0 : ClockSnapshots.MAX_REPORTED_LAG_MICROS);
+        this.timestampMicros = timestampMicros;
         this.task = task;
     }
 
@@ -71,7 +69,7 @@ this.clockCatalogVersion = clockCatalogVersion;
      */
     Map<Integer, List<SourceDefinition>> assignScan(List<SourceDefinition> sources, boolean isCached) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = assignSources(sources, Set.of(), isCached);
-        WatermarkView view = getView();
+        WatermarkView view = watermarks.getView();
         boolean isUneven = sourcesByNode.entrySet().stream()
                 .anyMatch(entry -> getSlowdown(entry.getKey(), view) > 1
                         || entry.getValue().stream()
@@ -89,7 +87,7 @@ this.clockCatalogVersion = clockCatalogVersion;
     /** Groups {@code sources} by replicas other than {@code lateNodeId}, or returns nothing if one has no such replica now. */
     Map<Integer, List<SourceDefinition>> findAlternatives(List<SourceDefinition> sources, int lateNodeId) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
-        WatermarkView view = getView();
+        WatermarkView view = watermarks.getView();
         for (SourceDefinition source : sources) {
             int nodeId = listAlternatives(source, lateNodeId, view).findFirst().orElse(NO_NODE);
             if (nodeId == NO_NODE) {
@@ -152,7 +150,7 @@ this.clockCatalogVersion = clockCatalogVersion;
     private Map<Integer, List<SourceDefinition>> assignSources(
             List<SourceDefinition> sources, Set<Integer> preferredNodeIds, boolean isCached) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
-        WatermarkView view = getView();
+        WatermarkView view = watermarks.getView();
         long startNanos = System.nanoTime();
         for (SourceDefinition source : sources) {
             int nodeId = chooseNode(source, view, preferredNodeIds);
@@ -185,7 +183,7 @@ this.clockCatalogVersion = clockCatalogVersion;
                 int nodeId = source.placement().servingNodeIds().getFirst();
                 if (nodeId != assignedNodeId
                         && getWarmUpNanos(source, nodeId) > 0
-                        && getView().listReplicas(source.id()).stream()
+                        && watermarks.getView().listReplicas(source.id()).stream()
                                 .anyMatch(replica ->
                                         replica.nodeId() == nodeId && replica.watermarkMicros() >= timestampMicros)) {
                     sourcesByNode
@@ -197,11 +195,7 @@ this.clockCatalogVersion = clockCatalogVersion;
         return sourcesByNode;
     }
 
-    private WatermarkView getView() {
-return clockCatalogVersion == 0 ? watermarks.getView() : watermarks.getCurrentView();
-}
-
-int getFailureCount(int nodeId) {
+    int getFailureCount(int nodeId) {
         return failureCounts.getOrDefault(nodeId, 0);
     }
 
@@ -225,7 +219,7 @@ int getFailureCount(int nodeId) {
         if (failureCount > 1) {
             long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(20L * failureCount);
             for (long nowNanos = System.nanoTime(); nowNanos < endNanos; nowNanos = System.nanoTime()) {
-                SnapshotChooser.waitForAdvance(watermarks, getView(), endNanos - nowNanos, task);
+                SnapshotChooser.waitForAdvance(watermarks, watermarks.getView(), endNanos - nowNanos, task);
             }
         }
     }

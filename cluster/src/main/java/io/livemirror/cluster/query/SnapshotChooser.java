@@ -18,7 +18,7 @@ final class SnapshotChooser {
     private final QueryNode node;
     private final ClusterWatermarks watermarks;
     private final Clock clock;
-    final SnapshotRules rules;
+    private final SnapshotRules rules;
 
     SnapshotChooser(QueryNode node, Clock clock) {
         this.node = node;

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.query;
 
-import java.util.OptionalLong;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SourceWatermark;
@@ -105,21 +104,7 @@ public final class SnapshotRules {
         return new Accepted(timestampMicros);
     }
 
-    /** Returns a timestamp from the clock, or nothing if a source is not known to be live with a correct clock. */
-OptionalLong proposeClockSnapshot(List<SourceDefinition> sources, SnapshotOptions options, WatermarkView view) {
-long timestampMicros = Math.max(clock.getWallMicros() - ClockSnapshots.DELAY_MICROS, Math.max(floors.findReadMicros(sources), floors.findFloor(sources, options).preferredMicros()));
-boolean isUsable = !options.hasAsOfTimestamp() && !areFinished(sources, view) && timestampMicros >= options.minTimestampMicros()
-&& (!options.hasStalenessLimit() || options.maxStalenessMicros() >= ClockSnapshots.DELAY_MICROS)
-&& sources.stream().allMatch(source -> getWatermark(source, view) >= timestampMicros - ClockSnapshots.MAX_REPORTED_LAG_MICROS)
-&& view.computeLag(sources.stream().mapToInt(SourceDefinition::id).toArray(), timestampMicros).clockSkewMicros() <= ClockSnapshots.DELAY_MICROS;
-return isUsable ? OptionalLong.of(timestampMicros) : OptionalLong.empty();
-}
-
-void recordClockSnapshot(List<SourceDefinition> sources, SnapshotOptions options, long timestampMicros) {
-floors.recordSnapshot(sources, options, new SnapshotFloors.Floor(timestampMicros, timestampMicros), SourceWatermark.NO_WATERMARK);
-}
-
-static boolean isBehindOthers(
+    static boolean isBehindOthers(
             SourceDefinition source, List<SourceDefinition> sources, long timestampMicros, WatermarkView view) {
         return getWatermark(source, view) <= timestampMicros
                 && sources.stream().anyMatch(other -> getWatermark(other, view) > timestampMicros);
