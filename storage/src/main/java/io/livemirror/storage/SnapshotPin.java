@@ -30,6 +30,10 @@ public interface SnapshotPin extends AutoCloseable {
      */
     List<RowGroupView> findRowGroups(int tableId, Batch keys);
 
+    /** Returns a table by row id, or null if the source has never written it. */
+    @Nullable
+    TableHistory findHistory(int tableId);
+
     /** Returns the bytes of replaced files and write buffers that this pin keeps. */
     long getRetainedBytes();
 

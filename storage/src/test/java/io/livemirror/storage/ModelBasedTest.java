@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -198,17 +197,18 @@ class ModelBasedTest {
     /** The rows that the aggregate cache is told have died are exactly the difference between two snapshots. */
     private void assertDeletedRows(SourceStore store, SnapshotPin earlier, int tableId) {
         try (SnapshotPin later = store.pinSnapshot(store.getWatermark())) {
-            for (RowGroupView earlierView : earlier.getRowGroups(tableId)) {
-                for (RowGroupView laterView : later.getRowGroups(tableId)) {
-                    if (laterView.getId() == earlierView.getId()) {
-                        BitSet died = SnapshotReader.readVisibility(earlierView);
-                        died.set(earlierView.getRowCount(), laterView.getRowCount());
-                        died.andNot(SnapshotReader.readVisibility(laterView));
-                        assertThat(laterView.findDeletedRows(earlier.getTimestamp(), later.getTimestamp()))
-                                .containsExactlyInAnyOrder(died.stream().toArray());
-                    }
-                }
-            }
+            TableHistory before = earlier.findHistory(tableId);
+            TableHistory after = later.findHistory(tableId);
+            before.requestRetention();
+            long[] diedRowIds = LongStream.range(after.getFloorRowId(), before.getEndRowId())
+                    .filter(rowId -> before.isVisible(rowId) && !after.isVisible(rowId))
+                    .toArray();
+            LongStream.Builder reported = LongStream.builder();
+            assertThat(after.tryVisitDeletions(earlier.getTimestamp(), later.getTimestamp(), (_, rowId) -> reported.add(rowId)))
+                    .isTrue();
+            assertThat(reported.build().filter(rowId -> rowId >= after.getFloorRowId() && rowId < before.getEndRowId()).sorted().toArray())
+                    .isEqualTo(diedRowIds);
+            assertThat(after.tryVisitRows(diedRowIds, (_, _) -> true)).isTrue();
         }
     }
 

@@ -4,8 +4,9 @@ import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
 import io.livemirror.execution.scan.ColumnRange;
-import io.livemirror.storage.RowGroupView;
+import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -18,11 +19,11 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partial aggregates of repeated queries, one per row group. A query is cached from its second run, so queries that
+ * The partial aggregates of repeated queries, a few per source. A query is cached from its second run, so queries that
  * never repeat cost one small record. The least recently used queries are evicted. Thread-safe.
  */
 final class AggregateCache {
-    /** Row group ids are unique in the process, so all its queries share one cache. */
+    /** History ids are unique in the process, so all its queries share one cache. */
     static final AggregateCache SHARED = new AggregateCache(HeapShare.AGGREGATE_CACHE.getBytes(), Clock.SYSTEM);
 
     private static final int MAX_QUERY_COUNT = 1024;
@@ -36,14 +37,30 @@ final class AggregateCache {
     /** Every second run at an interval of 1 s, which stays within the deletions that storage keeps. */
     private static final long STANDBY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
 
+    /** A large source starts as several partials, so that its first scan is parallel. */
+    private static final int MAX_INITIAL_PARTIAL_COUNT = 16;
+
+    private static final int MIN_INITIAL_PARTIAL_ROW_COUNT = 1 << 22;
+
+    /** This fraction of the memory is for the deleted rows that all queries share. */
+    private static final int DELETED_ROW_SHARE_DIVISOR = 3;
+
+    private final int minPartialRowCount;
+    private final DeletedRowCache deletedRows;
     private final long limitBytes;
     private final Clock clock;
     private final AtomicLong retainedBytes = new AtomicLong();
     private final Map<Shape, List<Query>> queriesByShape = new HashMap<>();
     private final SequencedSet<Query> queriesByLastUse = new LinkedHashSet<>();
 
-    AggregateCache(long limitBytes, Clock clock) {
-        this.limitBytes = limitBytes;
+    AggregateCache(long totalLimitBytes, Clock clock) {
+        this(totalLimitBytes, clock, MIN_INITIAL_PARTIAL_ROW_COUNT);
+    }
+
+    AggregateCache(long totalLimitBytes, Clock clock, int minPartialRowCount) {
+        this.minPartialRowCount = minPartialRowCount;
+        deletedRows = new DeletedRowCache(totalLimitBytes / DELETED_ROW_SHARE_DIVISOR, clock);
+        limitBytes = totalLimitBytes - totalLimitBytes / DELETED_ROW_SHARE_DIVISOR;
         this.clock = clock;
     }
 
@@ -55,6 +72,7 @@ final class AggregateCache {
     synchronized @Nullable Query findQuery(ScanAggregate aggregate) {
         long nowNanos = clock.getMonotonicNanos();
         evictQueries(nowNanos);
+ deletedRows.evictIdleTables();
         List<Query> candidates = queriesByShape.computeIfAbsent(aggregate.shape(), _ -> new ArrayList<>());
         Query query = null;
         double smallestShift = MAX_BOUND_SHIFT_MICROS;
@@ -136,10 +154,13 @@ final class AggregateCache {
         }
     }
 
+    /** The partials of one source, whose ranges cover the row ids from its last truncation on. */
+    private record SourcePartials(long historyId, List<CachedPartial> partials) {}
+
     /** The partial aggregates of one query. */
     final class Query {
         private final Shape shape;
-        private final Map<Integer, Map<Long, CachedPartial>> partialsBySource = new HashMap<>();
+        private final Map<Integer, SourcePartials> partialsBySource = new HashMap<>();
         private final LongAdder changedRowCount = new LongAdder();
         private volatile Run lastRun = new Run(0, 0);
         private @Nullable ColumnRange timeRange;
@@ -171,34 +192,64 @@ final class AggregateCache {
             return ++standbyNumber;
         }
 
-        void countChangedRows(int rowCount) {
+        void countChangedRows(long rowCount) {
             changedRowCount.add(rowCount);
         }
 
-        /** Returns one partial per row group of a source, and drops those of the row groups that it no longer has. */
-        synchronized List<CachedPartial> listPartials(int sourceId, List<RowGroupView> views, long timestamp) {
-            Map<Long, CachedPartial> unused = partialsBySource.getOrDefault(sourceId, new HashMap<>());
-            Map<Long, CachedPartial> current = HashMap.newHashMap(views.size());
-            List<CachedPartial> partials = new ArrayList<>(views.size());
-            for (RowGroupView view : views) {
-                CachedPartial partial = unused.remove(view.getId());
-                if (partial == null) {
-                    partial = new CachedPartial();
-                }
-                partial.lastListedTimestamp = Math.max(partial.lastListedTimestamp, timestamp);
-                current.put(view.getId(), partial);
-                partials.add(partial);
+        DeletedRowCache getDeletedRows() {
+            return deletedRows;
+        }
+
+        int getMinPartialRowCount() {
+            return minPartialRowCount;
+        }
+
+        /** Returns the partials of a source in row id order. They start again after a restore or a truncation. */
+        List<CachedPartial> listPartials(int sourceId, TableHistory history) {
+            List<CachedPartial> partials = findPartials(sourceId, history);
+            // Splitting visits every row group, so it must not hold the lock.
+            return partials != null
+                    ? partials
+                    : resetPartials(
+                            sourceId,
+                            history,
+                            new CachedPartial(history.getFloorRowId(), Long.MAX_VALUE)
+                                    .splitRange(history, minPartialRowCount, MAX_INITIAL_PARTIAL_COUNT));
+        }
+
+        private synchronized @Nullable List<CachedPartial> findPartials(int sourceId, TableHistory history) {
+            SourcePartials source = partialsBySource.get(sourceId);
+            int maxCount = MAX_INITIAL_PARTIAL_COUNT + 2 * history.countRowGroups(0, history.getEndRowId());
+            return source != null
+                            && source.historyId == history.getId()
+                            && source.partials.getFirst().firstRowId == history.getFloorRowId()
+                            && source.partials.size() <= maxCount
+                    ? List.copyOf(source.partials)
+                    : null;
+        }
+
+        private synchronized List<CachedPartial> resetPartials(int sourceId, TableHistory history, List<CachedPartial> partials) {
+            SourcePartials previous = partialsBySource.put(sourceId, new SourcePartials(history.getId(), new ArrayList<>(partials)));
+            if (previous != null) {
+                previous.partials.forEach(this::dropPartial);
             }
-            unused.forEach((rowGroupId, partial) -> {
-                if (partial.lastListedTimestamp > timestamp) {
-                    current.put(rowGroupId, partial);
-                } else {
-                    releaseBytes(partial);
-                    partial.isDropped = true;
-                }
-            });
-            partialsBySource.put(sourceId, current);
             return partials;
+        }
+
+        synchronized void replacePartial(int sourceId, CachedPartial partial, List<CachedPartial> parts) {
+            SourcePartials source = partialsBySource.get(sourceId);
+            if (source == null || !source.partials.remove(partial)) {
+                parts.forEach(this::dropPartial);
+                return;
+            }
+            dropPartial(partial);
+            source.partials.addAll(parts);
+            source.partials.sort(Comparator.comparingLong(part -> part.firstRowId));
+        }
+
+        private void dropPartial(CachedPartial partial) {
+            releaseBytes(partial);
+            partial.isDropped = true;
         }
 
         /** Accounts for the new size of a partial. Returns false if the caller must discard its content. */

@@ -45,10 +45,14 @@ public final class Aggregations {
             return null;
         }
         context.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
+        return runCachedScan(node, new CachedScan(query, cached, sources, context), context);
+    }
+
+    static MorselSource runCachedScan(Aggregate node, CachedScan scan, OperatorContext context) {
         BlockingOperator merger = new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
-        CachedScan scan = new CachedScan(query, cached, sources, context);
-        context.expectRows(scan.countRows());
+        
+        context.expectRows(scan.countUncachedRows());
         context.runPipeline(scan, merger::createSink);
         return merger.finishInput();
     }

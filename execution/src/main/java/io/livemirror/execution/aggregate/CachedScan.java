@@ -1,10 +1,8 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.aggregate.CachedPartial.Content;
-import io.livemirror.execution.aggregate.PartialUpdater.RowGroup;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.operator.BatchSink;
@@ -12,33 +10,41 @@ import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.AggregateCall;
 import io.livemirror.execution.scan.PinnedSource;
-import io.livemirror.execution.scan.ScanColumns;
-import io.livemirror.storage.RowGroupReader;
-import io.livemirror.storage.RowGroupView;
+import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Outputs the partial states of each row group, from the aggregate cache where it can. A morsel is one row group. */
+/** Outputs the partial states of each source, from the aggregate cache where it can. A morsel is one partial. */
 final class CachedScan implements MorselSource {
     private static final AggregateCall ROW_COUNT_CALL =
             AggregateFunctions.createCall("count", List.of(), List.of(), false, AggregateCall.NO_FILTER, List.of());
-    /** With more groups than this in a row group, merging its states is not much cheaper than scanning it. */
-    private static final int MAX_GROUP_COUNT = 1 << 14;
+    /** A partial with more groups is not much cheaper to merge than to scan. */
+    private static final int MIN_ROWS_PER_GROUP = 16;
+
+    private static final int MIN_GROUP_LIMIT = 1 << 14;
+    private static final int MAX_GROUP_LIMIT = 1 << 17;
+
+    /** A range that keeps being scanned again is split into this many, so that the next scan is shorter. */
+    private static final int SPLIT_COUNT = 8;
+
+    /** A split makes no partial smaller than a source's first ones divided by this. */
+    private static final int MIN_SPLIT_SIZE_DIVISOR = 32;
 
     private final ScanAggregate aggregate;
     private final AggregateCache.Query query;
     private final OperatorContext context;
     private final List<Morsel> morsels = new ArrayList<>();
+ private final List<TableHistory> histories = new ArrayList<>();
     /** The query's calls, and {@code count(*)} to find the groups whose rows have all been removed. */
     private final AggregateLayout layout;
 
     private final int rowCountColumn;
     private final int stateColumnCount;
 
-    private record Morsel(PinnedSource source, RowGroupView view, CachedPartial partial) {}
+    private record Morsel(PinnedSource source, TableHistory history, long sourceMinRowId, CachedPartial partial) {}
 
     CachedScan(
             ScanAggregate aggregate, AggregateCache.Query query, List<PinnedSource> sources, OperatorContext context) {
@@ -55,13 +61,24 @@ final class CachedScan implements MorselSource {
         rowCountColumn = countStateColumns(calls.subList(0, calls.indexOf(ROW_COUNT_CALL)));
         stateColumnCount = countStateColumns(shape.calls());
         for (PinnedSource source : sources) {
-            List<RowGroupView> views =
-                    source.pin().getRowGroups(shape.scan().table().id());
-            List<CachedPartial> partials =
-                    query.listPartials(source.id(), views, source.pin().getTimestamp());
-            for (int index = 0; index < views.size(); index++) {
-                morsels.add(new Morsel(source, views.get(index), partials.get(index)));
+            TableHistory history = source.pin().findHistory(shape.scan().table().id());
+            if (history != null) {
+                addMorsels(source, history);
             }
+        }
+    }
+
+    private void addMorsels(PinnedSource source, TableHistory history) {
+        histories.add(history);
+        history.requestRetention();
+        List<CachedPartial> partials = query.listPartials(source.id(), history);
+        long minRowId = Long.MAX_VALUE;
+        for (CachedPartial partial : partials) {
+            Content content = partial.content;
+            minRowId = content == null ? minRowId : Math.min(minRowId, content.minRowId());
+        }
+        for (CachedPartial partial : partials) {
+            morsels.add(new Morsel(source, history, minRowId, partial));
         }
     }
 
@@ -73,8 +90,12 @@ final class CachedScan implements MorselSource {
         return count;
     }
 
-    long countRows() {
-        return morsels.stream().mapToLong(morsel -> morsel.view.getRowCount()).sum();
+    /** Returns the rows of the partials that have yet to be computed. */
+    long countUncachedRows() {
+        return morsels.stream()
+                .filter(morsel -> morsel.partial.content == null)
+                .mapToLong(morsel -> morsel.partial.countStoredRows(morsel.history))
+                .sum();
     }
 
     @Override
@@ -84,69 +105,108 @@ final class CachedScan implements MorselSource {
 
     @Override
     public Reader createReader() {
-        PartialUpdater updater = createUpdater();
-        return (morselIndex, sink) -> readMorsel(morsels.get(morselIndex), updater, sink);
+        PartialReader reader = new PartialReader();
+        return (morselIndex, sink) -> reader.readMorsel(morsels.get(morselIndex), sink);
     }
 
     /** Updates the partials on the calling thread without any output, until {@code mustStop} is true. */
     void updatePartials(BooleanSupplier mustStop) {
-        PartialUpdater updater = createUpdater();
+        PartialReader reader = new PartialReader();
         for (int index = 0; index < morsels.size() && !mustStop.getAsBoolean(); index++) {
-            readMorsel(morsels.get(index), updater, null);
+            reader.readMorsel(morsels.get(index), null);
             context.yieldToScheduler();
         }
     }
 
-    private PartialUpdater createUpdater() {
-        return new PartialUpdater(aggregate, layout, query::countChangedRows, context);
-    }
+    /** The state of one thread. */
+    private final class PartialReader {
+        private final PartialUpdater updater = new PartialUpdater(aggregate, layout, query, this::checkProgress, context);
 
-    private void readMorsel(Morsel morsel, PartialUpdater updater, @Nullable BatchSink sink) {
-        try (RowGroupReader reader = morsel.view.openReader()) {
-            EncodedColumn[] columns =
-                    ScanColumns.openColumns(aggregate.shape().scan(), morsel.source, reader, morsel.view.getRowCount());
-            RowGroup rowGroup =
-                    new RowGroup(morsel.view, columns, morsel.source.pin().getTimestamp());
-            if (updater.canPrune(rowGroup)) {
-                context.addCounter("Row groups pruned", 1);
-            } else {
-                readRowGroup(rowGroup, morsel.partial, updater, sink);
+        /** Null in a refresh. */
+        private @Nullable BatchSink sink;
+
+ private int maxGroupCount;
+
+        private Aggregator checkProgress(Aggregator aggregator) {
+            // The sources that a long scan has finished need the changes since its snapshot too.
+            histories.forEach(TableHistory::requestRetention);
+            if (aggregator.getGroupCount() <= maxGroupCount) {
+                return aggregator;
             }
-        }
-    }
-
-    private void readRowGroup(
-            RowGroup rowGroup, CachedPartial partial, PartialUpdater updater, @Nullable BatchSink sink) {
-        if (!partial.tryLock()) {
+            query.close();
             if (sink != null) {
-                writeStates(updater.computeContent(rowGroup).aggregator(), sink);
+                writeStates(aggregator, sink);
             }
-            return;
+            return Aggregator.createCorrectable(layout);
         }
-        List<Batch> states = new ArrayList<>(1);
-        try {
-            // An exception leaves the partial empty, never half corrected.
-            Content previous = partial.content;
-            partial.content = null;
-            Content content = previous == null ? null : updater.correctContent(rowGroup, previous);
-            context.addCounter(content == null ? "Row groups scanned" : "Row groups cached", 1);
-            if (content == null) {
-                content = updater.computeContent(rowGroup);
-            }
-            Aggregator aggregator = content.aggregator();
-            if (aggregator.getGroupCount() > MAX_GROUP_COUNT) {
-                query.close();
-            }
 
-            partial.content = query.resizePartial(partial, content.getRetainedBytes()) ? content : null;
-            if (sink == null) {
+        void readMorsel(Morsel morsel, @Nullable BatchSink morselSink) {
+            sink = morselSink;
+            long idCount = morsel.partial.getEndRowId(morsel.history) - morsel.partial.firstRowId;
+            maxGroupCount = Math.clamp(idCount / MIN_ROWS_PER_GROUP, MIN_GROUP_LIMIT, MAX_GROUP_LIMIT);
+            List<Batch> states = new ArrayList<>(1);
+            if (morsel.partial.tryLock(morsel.history)) {
+                try {
+                    updatePartial(morsel, states);
+                } catch (RuntimeException | Error e) {
+                    // It may be half corrected.
+                    morsel.partial.content = null;
+                    throw e;
+                } finally {
+                    morsel.partial.unlock();
+                }
+            } else if (morselSink != null) {
+                writeStates(scanRange(morsel, morsel.partial).aggregator(), morselSink);
+            }
+            if (morselSink != null) {
+                states.forEach(morselSink::accept);
+            }
+        }
+
+        private void updatePartial(Morsel morsel, List<Batch> states) {
+            CachedPartial partial = morsel.partial;
+            if (partial.content == null) {
+                storeContent(partial, scanRange(morsel, partial), states);
                 return;
             }
-            writeStates(aggregator, states::add);
-        } finally {
-            partial.unlock();
+            PartialUpdater.Update update = updater.startUpdate(morsel.source, morsel.history, partial, partial.content);
+            PartialUpdater.Failure failure = update.correctRows(morsel.sourceMinRowId);
+            if (failure == null) {
+                if (sink == null) {
+                    update.renewBoundIndexes();
+                }
+                countRowGroups("Row groups cached", morsel, partial);
+                partial.wasRescanned = false;
+                storeContent(partial, update.addNewRows(), states);
+                return;
+            }
+            partial.content = null;
+            boolean splits = failure == PartialUpdater.Failure.INEXACT || partial.wasRescanned;
+            List<CachedPartial> parts = partial.splitRange(
+                    morsel.history, Math.ceilDiv(query.getMinPartialRowCount(), MIN_SPLIT_SIZE_DIVISOR), splits ? SPLIT_COUNT : 1);
+            List<Content> contents = parts.stream().map(part -> scanRange(morsel, part)).toList();
+            for (int index = 0; index < parts.size(); index++) {
+                parts.get(index).wasRescanned = true;
+                storeContent(parts.get(index), contents.get(index), states);
+            }
+            query.replacePartial(morsel.source.id(), partial, parts);
         }
-        states.forEach(sink::accept);
+
+        private Content scanRange(Morsel morsel, CachedPartial partial) {
+            countRowGroups("Row groups scanned", morsel, partial);
+            return updater.startUpdate(morsel.source, morsel.history, partial, null).addNewRows();
+        }
+
+        private void countRowGroups(String counterName, Morsel morsel, CachedPartial partial) {
+            context.addCounter(counterName, morsel.history.countRowGroups(partial.firstRowId, partial.getEndRowId(morsel.history)));
+        }
+
+        private void storeContent(CachedPartial partial, Content content, List<Batch> states) {
+            partial.content = query.resizePartial(partial, content.getRetainedBytes()) ? content : null;
+            if (sink != null) {
+                writeStates(content.aggregator(), states::add);
+            }
+        }
     }
 
     private void writeStates(Aggregator aggregator, BatchSink sink) {

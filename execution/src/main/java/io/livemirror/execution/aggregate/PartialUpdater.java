@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.aggregate.CachedPartial.Content;
 import io.livemirror.execution.expression.Expression;
@@ -9,149 +10,260 @@ import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.Projection;
 import io.livemirror.execution.scan.ColumnRange;
-import io.livemirror.execution.scan.RangeIndex;
+import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.RowGroupScanner;
-import io.livemirror.storage.RowGroupView;
+import io.livemirror.storage.RowGroupReader;
+import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's computation of a row group's partial aggregate: by a scan, or by correcting an earlier one. */
+/** One thread's computation of one source's partial aggregate: by a scan, or by correcting an earlier one. */
 final class PartialUpdater {
     /** Removing a row costs this many times more than scanning one. */
     private static final int REMOVED_ROW_COST = 4;
 
-    private static final long LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(2);
+    /** Starting a scan costs as much as removing this many rows. */
+    private static final int MIN_RESCAN_COST = 1024;
+
+    private static final int MAX_UNDONE_INSERTION_COUNT = 1 << 20;
+
+    
     /** One for each bound of the time range. */
     private static final int MAX_BOUND_INDEX_COUNT = 2;
 
     private final ScanAggregate aggregate;
     private final AggregateLayout layout;
-    private final IntConsumer changeCounter;
+    private final AggregateCache.Query query;
+    private final UnaryOperator<Aggregator> progressListener;
     private final RowGroupScanner scanner;
     private final List<ColumnRange> ranges;
     private final List<Projection> projections = new ArrayList<>();
 
-    /** A row group at the query's snapshot. */
-    record RowGroup(RowGroupView view, EncodedColumn[] columns, long timestamp) {}
+    /** Why a partial could not be corrected. */
+    enum Failure {
+        /** A function cannot undo a row, such as the last known maximum. */
+        INEXACT,
+        /** The deletions are too many, or storage no longer has them. */
+        UNAVAILABLE
+    }
 
-    /** {@code changeCounter} receives the number of deleted and new rows of each correction. */
+    /** {@code progressListener} runs after each row group that is added, and returns the aggregator to continue with. */
     PartialUpdater(
-            ScanAggregate aggregate, AggregateLayout layout, IntConsumer changeCounter, OperatorContext context) {
-        this.changeCounter = changeCounter;
+            ScanAggregate aggregate,
+            AggregateLayout layout,
+            AggregateCache.Query query,
+            UnaryOperator<Aggregator> progressListener,
+            OperatorContext context) {
+        this.query = query;
+        this.progressListener = progressListener;
         this.aggregate = aggregate;
         this.layout = layout;
-        scanner =
-                new RowGroupScanner(aggregate.shape().scan(), aggregate.shape().filter(), List.of(), context);
+        scanner = new RowGroupScanner(aggregate.shape().scan(), aggregate.shape().filter(), List.of(), context);
         ranges = aggregate.listRanges(aggregate.timeRange());
         for (List<Expression> expressions : aggregate.shape().projections()) {
             projections.add(new Projection(expressions, context.getEvaluationContext()));
         }
     }
 
-    boolean canPrune(RowGroup rowGroup) {
-        return scanner.canPrune(rowGroup.columns, ranges);
+    /** Starts from {@code previous}, which the update modifies, or from no rows if that is null. */
+    Update startUpdate(PinnedSource source, TableHistory history, CachedPartial partial, @Nullable Content previous) {
+        Content start = previous != null
+                ? previous
+                : new Content(
+                        Aggregator.createCorrectable(layout),
+                        source.pin().getTimestamp(),
+                        partial.firstRowId,
+                        Long.MAX_VALUE,
+                        0,
+                        aggregate.timeRange(),
+                        new ArrayList<>(0));
+        return new Update(new ListedRowScanner(aggregate.shape().scan(), source, history, scanner), partial, start);
     }
 
-    Content computeContent(RowGroup rowGroup) {
-        Aggregator aggregator = Aggregator.createCorrectable(layout);
-        return addNewRows(rowGroup, aggregator, 0, new ArrayList<>(0));
-    }
+    /** Brings one partial to the query's snapshot: first the rows that it has, and then the new ones. */
+    final class Update {
+        private final ListedRowScanner rows;
+        private final TableHistory history;
+        private final long firstRowId;
+        private final long endRowId;
+        private final long timestamp;
+        private final Content previous;
 
-    /** Modifies {@code previous} to match the row group. Returns null if a scan is needed or cheaper. */
-    @Nullable
-    Content correctContent(RowGroup rowGroup, Content previous) {
-        int rowCount = rowGroup.view.getRowCount();
-        boolean isEarlier = rowGroup.timestamp < previous.timestamp();
-        int[] changedRows = isEarlier
-                ? rowGroup.view.findDeletedRows(rowGroup.timestamp, previous.timestamp())
-                : rowGroup.view.findDeletedRows(previous.timestamp(), rowGroup.timestamp);
-        if (changedRows == null || rowCount < previous.rowCount() || changedRows.length > rowCount / REMOVED_ROW_COST) {
-            return null;
+        /** The end of the rows that both snapshots have. */
+        private final long commonEndRowId;
+
+        private Aggregator aggregator;
+        private long minRowId;
+        private long visibleRowCount;
+
+        private Update(ListedRowScanner rows, CachedPartial partial, Content previous) {
+            this.rows = rows;
+            this.previous = previous;
+            history = rows.history();
+            firstRowId = partial.firstRowId;
+            endRowId = partial.getEndRowId(history);
+            timestamp = rows.source().pin().getTimestamp();
+            commonEndRowId = Math.min(endRowId, previous.endRowId());
+            aggregator = previous.aggregator();
+            minRowId = previous.minRowId();
+            visibleRowCount = previous.visibleRowCount();
         }
-        changeCounter.accept(changedRows.length + rowCount - previous.rowCount());
-        Aggregator aggregator = previous.aggregator();
-        try {
+
+        /** Returns null on success. {@code sourceMinRowId} is a hint of the first row that the source's partials need. */
+        @Nullable
+        Failure correctRows(long sourceMinRowId) {
             Remover remover = new Remover(aggregator);
-            // At an earlier snapshot, the deleted rows are visible again.
-            if (changedRows.length > 0) {
-                scanner.scanListedRows(
-                        rowGroup.columns,
-                        aggregate.listRanges(previous.timeRange()),
-                        changedRows,
-                        previous.rowCount(),
-                        isEarlier ? createAdder(aggregator) : remover);
+            try {
+                boolean isCorrected = tryApplyDeletions(sourceMinRowId, remover) && remover.isExact && tryMoveTimeRange(remover);
+                return !remover.isExact ? Failure.INEXACT : isCorrected ? null : Failure.UNAVAILABLE;
+            } catch (LivemirrorException e) {
+                // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
+                if (e.getSqlState().getCode().startsWith("22")) {
+                    return Failure.INEXACT;
+                }
+                throw e;
             }
+        }
+
+        private boolean tryApplyDeletions(long sourceMinRowId, Remover remover) {
+            long after = Math.min(timestamp, previous.timestamp());
+            long through = Math.max(timestamp, previous.timestamp());
+            boolean isEarlier = timestamp < previous.timestamp();
+            List<DeletedRowCache.Chunk> chunks = query.getDeletedRows().findChunks(history, after, through);
+            if (chunks == null) {
+                // Rows only disappear from the range, so an equal count means that none has.
+                return !isEarlier && countVisibleRows(history.listSpans(firstRowId, commonEndRowId)) == visibleRowCount;
+            }
+            long boundary = Math.min(minRowId, previous.endRowId());
+            var pruned = ListedRowScanner.selectDeletedRows(chunks, after, through, firstRowId, boundary);
+            var deleted = ListedRowScanner.selectDeletedRows(chunks, after, through, boundary, previous.endRowId());
+            long laterRowCount = previous.endRowId() - commonEndRowId;
+            if (countRows(deleted) + laterRowCount > MIN_RESCAN_COST + visibleRowCount / REMOVED_ROW_COST) {
+                return false;
+            }
+            query.countChangedRows(countRows(deleted) + Math.abs(endRowId - previous.endRowId()));
+            long deletedCount = countRows(pruned) + countRows(deleted);
+            List<ColumnRange> previousRanges = aggregate.listRanges(previous.timeRange());
+            long sharedMinRowId = Math.min(sourceMinRowId, boundary);
+            if (!isEarlier) {
+                visibleRowCount -= deletedCount;
+                return rows.tryScanDeletedRows(deleted, sharedMinRowId, previousRanges, remover);
+            }
+            // At an earlier snapshot the deleted rows are visible again, and the rows inserted since are not.
+            visibleRowCount += deletedCount - laterRowCount;
+            BatchSink adder = createAdder(aggregator);
+            return laterRowCount <= MAX_UNDONE_INSERTION_COUNT
+                    && rows.tryScanDeletedRows(deleted, sharedMinRowId, previousRanges, adder)
+                    && rows.tryScanDeletedRows(pruned, firstRowId, previousRanges, batch -> {
+                        minRowId = firstRowId;
+                        adder.accept(batch);
+                    })
+                    && rows.tryScanRows(LongStream.range(commonEndRowId, previous.endRowId()).toArray(), previousRanges, remover);
+        }
+
+        private boolean tryMoveTimeRange(Remover remover) {
             ColumnRange timeRange = aggregate.timeRange();
-            if (remover.isExact && timeRange != null && previous.timeRange() != null) {
-                for (ColumnRange entering : timeRange.subtract(previous.timeRange())) {
-                    scanTimeRange(rowGroup, entering, previous, createAdder(aggregator));
+            ColumnRange previousRange = previous.timeRange();
+            return timeRange == null
+                    || previousRange == null
+                    || (timeRange.subtract(previousRange).stream().allMatch(entering -> tryScanTimeRange(entering, createAdder(aggregator)))
+                            && previousRange.subtract(timeRange).stream().allMatch(leaving -> tryScanTimeRange(leaving, remover)));
+        }
+
+        /** Outputs the visible rows of both snapshots that pass the filter with {@code part} as its time range. */
+        private boolean tryScanTimeRange(ColumnRange part, BatchSink sink) {
+            List<ColumnRange> partRanges = aggregate.listRanges(part);
+            BoundIndex index = getBoundIndex(part);
+            for (BoundIndex.DenseRange dense : index.listUnindexedRanges(part)) {
+                history.listSpans(dense.firstRowId(), Math.min(dense.endRowId(), commonEndRowId))
+                        .forEach(span -> scanSpan(span, partRanges, sink));
+            }
+            long[] rowIds = index.findVisibleRows(part, history, commonEndRowId);
+            minRowId = rowIds.length == 0 ? minRowId : Math.min(minRowId, rowIds[0]);
+            return rows.tryScanRows(rowIds, partRanges, sink);
+        }
+
+        private BoundIndex getBoundIndex(ColumnRange part) {
+            List<BoundIndex> indexes = previous.boundIndexes();
+            for (BoundIndex index : indexes) {
+                if (index.coversRange(part)) {
+                    index.extendIfBehind(rows, commonEndRowId, this::reportProgress);
+                    // The least recently used index stays first.
+                    indexes.remove(index);
+                    indexes.add(index);
+                    return index;
                 }
-                for (ColumnRange leaving : previous.timeRange().subtract(timeRange)) {
-                    scanTimeRange(rowGroup, leaving, previous, remover);
-                }
             }
-            return remover.isExact
-                    ? addNewRows(rowGroup, aggregator, previous.rowCount(), previous.boundIndexes())
-                    : null;
-        } catch (LivemirrorException e) {
-            // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
-            if (e.getSqlState().getCode().startsWith("22")) {
-                return null;
-            }
-            throw e;
-        }
-    }
-
-    private Content addNewRows(RowGroup rowGroup, Aggregator aggregator, int fromRow, List<RangeIndex> boundIndexes) {
-        int rowCount = rowGroup.view.getRowCount();
-        if (fromRow < rowCount) {
-            scanner.scanVisibleRows(
-                    rowGroup.view, rowGroup.columns, ranges, fromRow, rowCount, createAdder(aggregator));
-        }
-        scanner.reportScannedRows();
-        return new Content(aggregator, rowGroup.timestamp, rowCount, aggregate.timeRange(), boundIndexes);
-    }
-
-    /** Outputs the visible rows of {@code previous} that pass the filter with {@code part} as its time range. */
-    private void scanTimeRange(RowGroup rowGroup, ColumnRange part, Content previous, BatchSink sink) {
-        List<ColumnRange> partRanges = aggregate.listRanges(part);
-        if (scanner.canPrune(rowGroup.columns, partRanges)) {
-            return;
-        }
-        RangeIndex index = findBoundIndex(rowGroup, part, previous);
-        if (index != null) {
-            int[] rowIndexes = index.findVisibleRows(part, rowGroup.view);
-            scanner.scanListedRows(rowGroup.columns, partRanges, rowIndexes, index.rowCount(), sink);
-        }
-        int fromRow = index == null ? 0 : index.rowCount();
-        if (fromRow < previous.rowCount()) {
-            scanner.scanVisibleRows(rowGroup.view, rowGroup.columns, partRanges, fromRow, previous.rowCount(), sink);
-        }
-    }
-
-    /** A bound that follows {@code now()} passes a few rows of many blocks, so those of the next minutes are indexed. */
-    private static @Nullable RangeIndex findBoundIndex(RowGroup rowGroup, ColumnRange part, Content previous) {
-        List<RangeIndex> indexes = previous.boundIndexes();
-        for (RangeIndex index : indexes) {
-            if (index.coversRange(part)) {
-                return index;
-            }
-        }
-        long upper = Math.max(part.upper(), part.upper() + LOOKAHEAD_MICROS);
-        RangeIndex index = RangeIndex.tryBuild(
-                rowGroup.columns[part.column()],
-                ColumnRange.ofBounds(part.column(), part.lower(), upper),
-                previous.rowCount());
-        if (index != null) {
+            BoundIndex index = new BoundIndex(part, firstRowId);
+            index.addRows(rows, commonEndRowId, this::reportProgress);
             if (indexes.size() == MAX_BOUND_INDEX_COUNT) {
                 indexes.removeFirst();
             }
             indexes.add(index);
+            return index;
         }
-        return index;
+
+        /** Replaces the indexes that a run of the query would soon have to. */
+        void renewBoundIndexes() {
+            previous.boundIndexes().replaceAll(index -> {
+                if (!index.isExpiring()) {
+                    return index;
+                }
+                BoundIndex successor = index.createSuccessor(firstRowId);
+                successor.addRows(rows, commonEndRowId, this::reportProgress);
+                return successor;
+            });
+        }
+
+        private void reportProgress() {
+            history.requestRetention();
+            ThreadBudget.checkCancellation();
+        }
+
+        Content addNewRows() {
+            for (TableHistory.Span span : history.listSpans(commonEndRowId, endRowId)) {
+                scanSpan(span, ranges, createAdder(aggregator));
+                visibleRowCount += countVisibleRows(List.of(span));
+                aggregator = progressListener.apply(aggregator);
+            }
+            scanner.reportScannedRows();
+            return new Content(aggregator, timestamp, endRowId, minRowId, visibleRowCount, aggregate.timeRange(), previous.boundIndexes());
+        }
+
+        private void scanSpan(TableHistory.Span span, List<ColumnRange> spanRanges, BatchSink sink) {
+            try (RowGroupReader reader = span.view().openReader()) {
+                EncodedColumn[] columns = rows.openColumns(reader, span.toRow());
+                if (!scanner.canPrune(columns, spanRanges)) {
+                    minRowId = Math.min(minRowId, span.firstRowId());
+                    scanner.scanVisibleRows(span.view(), columns, spanRanges, span.fromRow(), span.toRow(), sink);
+                }
+            }
+        }
+    }
+
+    private static long countRows(List<ListedRowScanner.Selection> selections) {
+        long rowCount = 0;
+        for (ListedRowScanner.Selection selection : selections) {
+            rowCount += selection.indexes().length;
+        }
+        return rowCount;
+    }
+
+    private static long countVisibleRows(List<TableHistory.Span> spans) {
+        long rowCount = 0;
+        for (TableHistory.Span span : spans) {
+            int firstWordIndex = span.fromRow() / Long.SIZE;
+            long[] words = new long[Math.ceilDiv(span.toRow(), Long.SIZE) - firstWordIndex];
+            span.view().copyVisibility(firstWordIndex, words.length, words);
+            words[0] &= -1L << span.fromRow();
+            for (long word : words) {
+                rowCount += Long.bitCount(word);
+            }
+        }
+        return rowCount;
     }
 
     private BatchSink createAdder(Aggregator aggregator) {

@@ -41,7 +41,7 @@ public record ColumnRange(int column, long lower, long upper, boolean isNegated)
     }
 
     /** Returns whether {@code statistics} prove that no row is accepted. */
-    boolean rejectsAll(ColumnStatistics statistics) {
+    public boolean rejectsAll(ColumnStatistics statistics) {
         return isNegated ? coversValues(statistics) : missesValues(statistics);
     }
 

@@ -50,8 +50,10 @@ class AggregateCacheTest {
 
     /** Rows change, row groups are rewritten, and both the snapshot and the time bounds move in either direction. */
     @ParameterizedTest
-    @CsvSource({"1, 1000", "2, 150000", "3, 150000"})
-    void cachedAnswerEqualsScan(int seed, long timeStep) {
+    @CsvSource({"1, 1000, 100000", "2, 150000, 1000", "3, 150000, 100000", "4, 450000, 1000", "5, 450000, 1000"})
+    void cachedAnswerEqualsScan(int seed, long timeStep, int minPartialRowCount) {
+        AtomicLong nowNanos = new AtomicLong();
+        AggregateCache cache = new AggregateCache(1 << 28, createClock(nowNanos), minPartialRowCount);
         Random random = new Random(seed);
         ModelTable table = new ModelTable(seed, timeStep);
         table.commitChanges(5000, 0);
@@ -74,16 +76,20 @@ class AggregateCacheTest {
                 case 1 -> table.rewriteRowGroup();
                 default -> {}
             }
-            bound += (random.nextInt(100) - 20) * timeStep;
+            nowNanos.addAndGet(random.nextInt(2_000_000_000));
+bound += (random.nextInt(100) - 20) * timeStep;
             for (int index = 0; index < templates.size(); index++) {
                 if (random.nextInt(4) == 0) {
                     continue;
                 }
                 Aggregate node = index % 2 == 0 ? templates.get(index) : addTimeBounds(templates.get(index), bound);
                 List<PinnedSource> sources = List.of(table.pinSource(1, latest - random.nextInt(3)));
-                MorselSource cached = Aggregations.tryRunOverScan(node, sources, context);
-                if (cached != null) {
-                    assertThat(formatRows(cached, node))
+                ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
+                AggregateCache.Query query = aggregate == null ? null : cache.findQuery(aggregate);
+                if (query != null && random.nextInt(5) == 0) {
+                    new CacheRefresh(aggregate, query, sources).refreshSource(sources.getFirst(), context);
+                } else if (query != null) {
+                    assertThat(formatRows(Aggregations.runCachedScan(node, new CachedScan(aggregate, query, sources, context), context), node))
                             .as("step %d of %s", step, node)
                             .isEqualTo(scanRows(node, sources));
                 }
@@ -110,17 +116,7 @@ class AggregateCacheTest {
     @Test
     void periodicQueryIsRefreshedBeforeItsNextRun() {
         AtomicLong nowNanos = new AtomicLong();
-        AggregateCache cache = new AggregateCache(1 << 28, new Clock() {
-            @Override
-            public long getWallMicros() {
-                return 0;
-            }
-
-            @Override
-            public long getMonotonicNanos() {
-                return nowNanos.get();
-            }
-        });
+        AggregateCache cache = new AggregateCache(1 << 28, createClock(nowNanos));
         ModelTable table = new ModelTable(6);
         Aggregate node = createAggregate(null, List.of(2), CALLS.subList(0, 3));
         ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
@@ -171,6 +167,20 @@ class AggregateCacheTest {
             context.runPipeline(new CachedScan(aggregate, cache.findQuery(aggregate), sources, context), () -> _ -> {});
             assertThat(cache.getRetainedBytes()).isBetween(1L, limitBytes);
         }
+    }
+
+    static Clock createClock(AtomicLong nowNanos) {
+        return new Clock() {
+            @Override
+            public long getWallMicros() {
+                return 0;
+            }
+
+            @Override
+            public long getMonotonicNanos() {
+                return nowNanos.get();
+            }
+        };
     }
 
     private static AggregateCall createCall(String name, int filterColumn, ColumnReference... arguments) {

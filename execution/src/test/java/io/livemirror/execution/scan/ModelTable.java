@@ -13,10 +13,14 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.TableState;
+import io.livemirror.storage.history.HistorySnapshot;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,10 +57,12 @@ public final class ModelTable {
                     .toList(),
             List.of(0));
 
-    private static final AtomicLong NEXT_ROW_GROUP_ID = new AtomicLong(1L << 50);
+    private static final AtomicLong NEXT_HISTORY_ID = new AtomicLong(1L << 50);
     private static final int HISTORY_LENGTH = 3;
 
-    private final Random random;
+    private final long historyId = NEXT_HISTORY_ID.incrementAndGet();
+ private final List<Row> rowsById = new ArrayList<>();
+ private final Random random;
     private final long timeStep;
     private final List<Group> groups = new ArrayList<>();
     private long timestamp;
@@ -69,11 +75,22 @@ public final class ModelTable {
     }
 
     private static final class Group {
-        final long id = NEXT_ROW_GROUP_ID.incrementAndGet();
+        
         final List<Row> rows = new ArrayList<>();
         final List<AppendableColumn> columns = TYPES.stream()
                 .map(type -> new AppendableColumn(type, Arena.ofAuto()))
                 .toList();
+
+        long getRowId(int rowIndex) {
+            return (long) rows.get(rowIndex).values[0];
+        }
+
+        int countRowsBefore(long rowId) {
+            Row probe = new Row();
+            probe.values = new Object[] {rowId};
+            int index = Collections.binarySearch(rows, probe, Comparator.comparingLong(row -> (long) row.values[0]));
+            return index < 0 ? -index - 1 : index;
+        }
 
         void appendRows(List<Row> newRows) {
             Batch batch = toBatch(newRows);
@@ -134,6 +151,7 @@ public final class ModelTable {
         long id = nextId++;
         Row row = new Row();
         row.insertedAt = timestamp;
+ rowsById.add(row);
         row.values = new Object[] {
             id,
             chooseNull(10, random.nextInt(50) == 0 ? "42" : "status" + random.nextInt(6)),
@@ -177,10 +195,91 @@ public final class ModelTable {
                         .filter(row -> row.insertedAt <= snapshot)
                         .count()))
                 .toList();
-        return new PinnedSource(sourceId, "source" + sourceId, new Pin(snapshot, views));
+        return new PinnedSource(sourceId, "source" + sourceId, new Pin(snapshot, views, new History(snapshot, views)));
     }
 
-    private record Pin(long snapshot, List<RowGroupView> views) implements SnapshotPin {
+    private final class History implements TableHistory {
+        private final long snapshot;
+        private final List<RowGroupView> views;
+
+        History(long snapshot, List<RowGroupView> views) {
+            this.snapshot = snapshot;
+            this.views = views;
+        }
+
+        @Override
+        public long getId() {
+            return historyId;
+        }
+
+        @Override
+        public long getFloorRowId() {
+            return 0;
+        }
+
+        @Override
+        public long getEndRowId() {
+            return rowsById.size() - rowsById.reversed().stream().takeWhile(row -> row.insertedAt > snapshot).count();
+        }
+
+        @Override
+        public List<Span> listSpans(long firstRowId, long endRowId) {
+            List<Span> spans = new ArrayList<>();
+            for (RowGroupView view : views) {
+                Group group = ((View) view).group;
+                int from = group.countRowsBefore(firstRowId);
+                int to = group.countRowsBefore(endRowId);
+                if (from < to) {
+                    spans.add(new Span(new View(group, snapshot, to), from, to, group.getRowId(from), group.getRowId(to - 1) + 1, group::getRowId));
+                }
+            }
+            return spans;
+        }
+
+        @Override
+        public int countRowGroups(long firstRowId, long endRowId) {
+            return listSpans(firstRowId, endRowId).size();
+        }
+
+        @Override
+        public boolean isVisible(long rowId) {
+            return rowsById.get((int) rowId).insertedAt <= snapshot && rowsById.get((int) rowId).deletedAt > snapshot;
+        }
+
+        @Override
+        public boolean tryVisitDeletions(long after, long through, HistorySnapshot.EntryConsumer consumer) {
+            rowsById.stream()
+                    .filter(row -> row.deletedAt > after && row.deletedAt <= through)
+                    .forEach(row -> consumer.acceptEntry(row.deletedAt, (long) row.values[0]));
+            return through - after <= HISTORY_LENGTH;
+        }
+
+        @Override
+        public boolean tryVisitRows(long[] rowIds, RowVisitor visitor) {
+            int visitedCount = 0;
+            for (Group group : groups) {
+                int[] rows = Arrays.stream(rowIds, visitedCount, rowIds.length)
+                        .takeWhile(rowId -> group.countRowsBefore(rowId + 1) > group.countRowsBefore(rowId))
+                        .mapToInt(group::countRowsBefore)
+                        .toArray();
+                if (rows.length > 0 && !visitor.visitRows(new View(group, snapshot, 0), rows)) {
+                    return false;
+                }
+                visitedCount += rows.length;
+            }
+            return visitedCount == rowIds.length;
+        }
+
+        @Override
+        public void requestRetention() {}
+    }
+
+    private record Pin(long snapshot, List<RowGroupView> views, TableHistory history) implements SnapshotPin {
+        @Override
+        public TableHistory findHistory(int tableId) {
+            return history;
+        }
+
         @Override
         public long getTimestamp() {
             return snapshot;
@@ -216,10 +315,7 @@ public final class ModelTable {
     }
 
     private record View(Group group, long snapshot, int rowCount) implements RowGroupView, RowGroupReader {
-        @Override
-        public long getId() {
-            return group.id;
-        }
+        
 
         @Override
         public int getRowCount() {
@@ -237,17 +333,7 @@ public final class ModelTable {
             }
         }
 
-        @Override
-        public int[] findDeletedRows(long afterTimestamp, long throughTimestamp) {
-            if (throughTimestamp - afterTimestamp > HISTORY_LENGTH) {
-                return null;
-            }
-            return IntStream.range(0, group.rows.size())
-                    .map(index -> group.rows.size() - 1 - index)
-                    .filter(index -> group.rows.get(index).deletedAt > afterTimestamp
-                            && group.rows.get(index).deletedAt <= throughTimestamp)
-                    .toArray();
-        }
+        
 
         @Override
         public RowGroupReader openReader() {

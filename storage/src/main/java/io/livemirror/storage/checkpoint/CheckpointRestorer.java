@@ -104,7 +104,7 @@ final class CheckpointRestorer {
 
     private RowGroup openRowGroup(RangeObject object) throws IOException {
         FileData file = openRequired(object, _ -> FileData.openFile(context.objects(), object, Caching.BACKGROUND));
-        return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), manifest.horizon(), object);
+        return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), object);
     }
 
     private <T> T openRequired(RangeObject object, SourceObjects.Opener<ObjectName, T> opener) throws IOException {

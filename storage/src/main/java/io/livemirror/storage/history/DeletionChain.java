@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
@@ -26,46 +25,12 @@ public final class DeletionChain extends HistoryLog {
     private static final RoaringBitmap NO_ROWS = new RoaringBitmap();
 
     private volatile List<CollapsedSet> collapsedSets = List.of();
-    private volatile long completeAfterTimestamp;
+    
 
     /** The trimmed deletions that are newer than {@code pinTimestamp} but not than the next pin. Immutable. */
     private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes) {}
 
-    /** The deletions that a chain had at one moment. */
-    public static final class Snapshot implements AutoCloseable {
-        private final HistorySnapshot entries;
-        private final List<CollapsedSet> sets;
-
-        private Snapshot(HistorySnapshot entries, List<CollapsedSet> sets) {
-            this.entries = entries;
-            this.sets = sets;
-        }
-
-        public HistorySnapshot getEntries() {
-            return entries;
-        }
-
-        /** Returns the ascending rows deleted after a pinned timestamp and through one that has not been trimmed. */
-        public int[] listDeletedRows(long pinTimestamp, long throughTimestamp) {
-            RoaringBitmap rowIndexes = collectRows(entries, pinTimestamp, throughTimestamp);
-            for (CollapsedSet set : sets) {
-                if (set.pinTimestamp >= pinTimestamp) {
-                    rowIndexes.or(set.rowIndexes);
-                }
-            }
-            return rowIndexes.toArray();
-        }
-
-        @Override
-        public void close() {
-            entries.close();
-        }
-    }
-
-    /** Creates a chain that will hold every deletion newer than {@code completeAfterTimestamp}. */
-    public DeletionChain(long completeAfterTimestamp) {
-        this.completeAfterTimestamp = completeAfterTimestamp;
-    }
+    
 
     public void appendDeletion(long timestamp, int rowIndex) {
         appendEntry(timestamp, rowIndex);
@@ -76,10 +41,7 @@ public final class DeletionChain extends HistoryLog {
         return !hasEntries() && collapsedSets.isEmpty();
     }
 
-    public Snapshot openChainSnapshot() {
-        HistorySnapshot entries = openSnapshot();
-        return new Snapshot(entries, collapsedSets);
-    }
+    
 
     /** Sets the bits of the rows deleted after {@code timestamp}. Bit 0 of {@code words} is row {@code firstRowIndex}. */
     public void undoDeletions(long timestamp, int firstRowIndex, int rowCount, long[] words) {
@@ -94,15 +56,7 @@ public final class DeletionChain extends HistoryLog {
         }
     }
 
-    /** Returns the rows deleted in the interval, or null if some of its entries have been trimmed. */
-    public int @Nullable [] findDeletedRows(long afterTimestamp, long throughTimestamp) {
-        try (HistorySnapshot entries = openSnapshot()) {
-            if (afterTimestamp < completeAfterTimestamp) {
-                return null;
-            }
-            return listRows(entries, afterTimestamp, throughTimestamp);
-        }
-    }
+    
 
     /**
      * Drops entries at or below {@code timestamp}, and the sets that no pin needs.
@@ -119,7 +73,7 @@ public final class DeletionChain extends HistoryLog {
             collapsedSets = collapseEntries(dropped, pinTimestamps);
         }
         if (expired.length > 0) {
-            completeAfterTimestamp = expired[expired.length - 1].getLastTimestamp();
+            
             replaceLeadingChunks(expired.length, null);
         }
         return expired.length;

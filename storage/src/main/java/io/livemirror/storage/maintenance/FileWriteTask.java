@@ -88,7 +88,7 @@ public final class FileWriteTask extends RowGroupReplacement {
             }
             if (term == null) {
                 FileData file = FileData.openLocally(objects, output, "spill of sourceId=" + context.sourceId());
-                return RowGroup.createForFile(file, getFirstRowId(), getEndRowId(), timestamp, null);
+                return RowGroup.createForFile(file, getFirstRowId(), getEndRowId(), null);
             }
             ObjectName name =
                     objects.uploadObject(output, term, isRewrite ? ObjectName.Kind.REWRITE : ObjectName.Kind.FLUSH);
@@ -98,7 +98,7 @@ public final class FileWriteTask extends RowGroupReplacement {
 
     private RowGroup openUploadedFile(RangeObject object) throws IOException {
         FileData file = FileData.openFile(context.objects(), object, Caching.IMMEDIATE);
-        return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), timestamp, object);
+        return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), object);
     }
 
     @Override

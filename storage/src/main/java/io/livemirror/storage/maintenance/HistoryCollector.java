@@ -73,7 +73,7 @@ final class HistoryCollector {
         for (; visitedCount < Math.min(dueCount, MAX_VISITED_GROUP_COUNT) && !isExhausted(); visitedCount++) {
             collectGroup(table, tracker.removeWatchedGroup());
         }
-        hasRemainingDeletions = tracker.getDeletions().trimEntries(windowStart, checkpointTimestamp);
+        hasRemainingDeletions = tracker.getDeletions().trimEntries(Math.min(windowStart, table.getVersion().changes().getRetainedTimestamp()), checkpointTimestamp);
         return dueCount - visitedCount;
     }
 

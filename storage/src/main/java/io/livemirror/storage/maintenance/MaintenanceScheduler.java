@@ -3,6 +3,7 @@ package io.livemirror.storage.maintenance;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.snapshot.RecentChanges;
 import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
@@ -74,7 +75,7 @@ public final class MaintenanceScheduler {
         }
 
         boolean hasRemainingWork() {
-            return historyBytes > 0 || table.getTracker().getWatchedCount() > 0 || maintenance.hasPostponedJobs();
+            return historyBytes > 0 || table.getVersion().changes().hasReplacedGroups() || table.getTracker().getWatchedCount() > 0 || maintenance.hasPostponedJobs();
         }
 
         boolean isBusy() {
@@ -212,6 +213,12 @@ public final class MaintenanceScheduler {
     private void visitTable(TableEntry entry, long nowNanos, boolean isCheckpointWaiting) {
         if (entry.table.isClosed()) {
             return;
+        }
+        RecentChanges changes = entry.table.getVersion().changes();
+        if (source.budget().getPressure().isAtLeast(Pressure.HIGH)) {
+            changes.cancelRequests();
+        } else {
+            changes.expireRequests(nowNanos);
         }
         entry.lastVisitNanos = nowNanos;
         entry.visitedNextRowId = entry.table.getNextRowId();

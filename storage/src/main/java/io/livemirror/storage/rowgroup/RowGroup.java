@@ -43,7 +43,7 @@ public final class RowGroup {
             RowData data,
             RowIdMap rowIds,
             long[] liveBits,
-            long completeAfterTimestamp,
+            
             @Nullable RangeObject object) {
         this.firstRowId = firstRowId;
         this.endRowId = endRowId;
@@ -51,7 +51,7 @@ public final class RowGroup {
         this.rowIds = rowIds;
         this.liveBits = liveBits;
         this.object = object;
-        chain = new DeletionChain(completeAfterTimestamp);
+        chain = new DeletionChain();
         firstRowIndex = rowIds.countRowsBefore(firstRowId);
         endRowIndex = rowIds.countRowsBefore(endRowId);
         deletedCount = endRowIndex - firstRowIndex - Bitmaps.countSetBits(liveBits);
@@ -64,13 +64,12 @@ public final class RowGroup {
                 buffer,
                 RowIdMap.createConsecutive(firstRowId, capacity),
                 Bitmaps.createFull(capacity),
-                Long.MIN_VALUE,
                 null);
     }
 
-    /** Creates the row group of a file, with all rows live. The caller applies the deletions since {@code timestamp}. */
+    /** Creates the row group of a file, with all rows live. The caller applies the later deletions. */
     public static RowGroup createForFile(
-            FileData file, long firstRowId, long endRowId, long timestamp, @Nullable RangeObject object) {
+            FileData file, long firstRowId, long endRowId, @Nullable RangeObject object) {
         return takeOverFile(
                 file,
                 () -> new RowGroup(
@@ -79,7 +78,6 @@ public final class RowGroup {
                         file,
                         file.getRowIds(),
                         Bitmaps.createFull(file.getRowCount()),
-                        timestamp,
                         object));
     }
 
@@ -113,7 +111,7 @@ public final class RowGroup {
             }
         }
         return new RowGroup(
-                object.firstRowId(), object.endRowId(), file, file.getRowIds(), liveBits, timestamp, object);
+                object.firstRowId(), object.endRowId(), file, file.getRowIds(), liveBits, object);
     }
 
     /** Returns a row group that shares this one's columns, for a part of its range and the snapshots from {@code timestamp}. */
@@ -125,7 +123,6 @@ public final class RowGroup {
                 Objects.requireNonNull(tryReferenceData()),
                 rowIds,
                 partBits,
-                timestamp,
                 null);
         part.copyDeletions(List.of(this), timestamp, Long.MAX_VALUE);
         return part;
@@ -309,6 +306,11 @@ public final class RowGroup {
 
     public boolean isInMemory() {
         return data instanceof WriteBuffer;
+    }
+
+    /** Returns the number of stored rows below {@code rowId}, which is in the range. Its bounds cost no read. */
+    public int countRowsBefore(long rowId) {
+        return rowId == firstRowId ? firstRowIndex : rowId == endRowId ? endRowIndex : rowIds.countRowsBefore(rowId);
     }
 
     public int getEndRowIndex() {

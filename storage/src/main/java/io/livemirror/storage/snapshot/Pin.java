@@ -6,6 +6,7 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.TableState;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RunProber;
@@ -86,7 +87,13 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         return table == null ? List.of() : readFiles(() -> createMatchingViews(table, keys));
     }
 
-    private List<RowGroupView> readFiles(Supplier<List<RowGroupView>> reader) {
+    @Override
+    public @Nullable TableHistory findHistory(int tableId) {
+        TableVersion table = findTable(tableId);
+        return table == null ? null : new PinnedHistory(this, table, () -> registry.findCurrentTable(tableId));
+    }
+
+    <T> T readFiles(Supplier<T> reader) {
         if (!tryAddReference()) {
             throw createClosedError();
         }

@@ -4,17 +4,13 @@ import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.rowgroup.Bitmaps;
 import io.livemirror.storage.rowgroup.RowGroup;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The first {@code rowCount} rows of a row group at a pinned timestamp. History is collected as soon as the pin closes,
  * which an expired lease can cause at any time, so each result is returned only if the pin was still open after it.
  */
 record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroupView {
-    @Override
-    public long getId() {
-        return group.getId();
-    }
+    
 
     @Override
     public int getRowCount() {
@@ -28,12 +24,7 @@ record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroup
         pin.checkOpen();
     }
 
-    @Override
-    public int @Nullable [] findDeletedRows(long afterTimestamp, long throughTimestamp) {
-        int[] rowIndexes = group.getChain().findDeletedRows(afterTimestamp, throughTimestamp);
-        pin.checkOpen();
-        return rowIndexes;
-    }
+    
 
     @Override
     public RowGroupReader openReader() {

@@ -80,6 +80,11 @@ public final class SnapshotRegistry {
     }
 
     @Nullable
+    TableVersion findCurrentTable(int tableId) {
+        return findTable(version, tableId);
+    }
+
+    @Nullable
     TableVersion findTable(SourceVersion pinned, int tableId) {
         Integer slot = slotsByTableId.get(tableId);
         return slot == null ? null : pinned.findTable(slot);

@@ -17,7 +17,7 @@ public record TableVersion(
         IndexRun[] runs,
         long coveredEndRowId,
         List<TableEpoch> epochs,
-        InsertionTimeline timeline,
+        InsertionTimeline timeline, RecentChanges changes,
         KeyCoder keyCoder) {
     public TableEpoch findEpoch(long timestamp) {
         int index = epochs.size() - 1;

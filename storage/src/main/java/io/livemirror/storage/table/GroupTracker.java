@@ -19,7 +19,7 @@ import org.agrona.collections.LongArrayQueue;
  * the replay thread, unless stated otherwise.
  */
 public final class GroupTracker {
-    private final DeletionLog deletions = new DeletionLog();
+    private final DeletionLog deletions;
 
     /** The row groups that are new or have history, and the heap bytes of each one's history at its last visit. */
     private final Queue<RowGroup> watchedGroups = new ArrayDeque<>(4);
@@ -37,7 +37,11 @@ public final class GroupTracker {
     /** The row groups without an uploaded object, and sums over the others. */
     public record Totals(RowGroupList localGroups, int uploadedFileCount, long uploadedRowCount, long uploadedBytes) {}
 
-    /** Thread-safe. */
+    GroupTracker(DeletionLog deletions) {
+ this.deletions = deletions;
+}
+
+/** Thread-safe. */
     public Totals getTotals() {
         return totals;
     }

@@ -12,6 +12,7 @@ import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.WriteBuffer;
+import io.livemirror.storage.snapshot.RecentChanges;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.snapshot.TableEpoch;
@@ -34,7 +35,8 @@ public final class TableStore {
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
     private final TableCounters counters = new TableCounters();
-    private final GroupTracker tracker = new GroupTracker();
+    private final RecentChanges changes = new RecentChanges();
+    private final GroupTracker tracker = new GroupTracker(changes.getDeletions());
     private final IncompleteRuns incompleteRuns = new IncompleteRuns();
     private volatile TableSchema schema;
     private volatile TableVersion version;
@@ -49,7 +51,7 @@ public final class TableStore {
         recentKeys = new RecentKeyTable(context.budget().getIndexAccount());
         KeyCoder coder = new KeyCoder(schema, context.configuration().keyHashBits());
         version =
-                new TableVersion(RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, coder);
+                new TableVersion(RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, changes, coder);
         context.snapshots().publishTable(id, version);
     }
 
@@ -128,7 +130,7 @@ public final class TableStore {
         schema = newSchema;
         KeyCoder coder = new KeyCoder(newSchema, context.configuration().keyHashBits());
         publishVersion(new TableVersion(
-                version.groups(), version.runs(), version.coveredEndRowId(), version.epochs(), timeline, coder));
+                version.groups(), version.runs(), version.coveredEndRowId(), version.epochs(), timeline, changes, coder));
     }
 
     public boolean isSealed(RowGroup group) {
@@ -165,13 +167,14 @@ public final class TableStore {
                 version.runs(),
                 version.coveredEndRowId(),
                 version.epochs(),
-                timeline,
+                timeline, changes,
                 version.keyCoder()));
         sourceFileBytes.addAndGet(sumFileBytes(added) - sumFileBytes(removed));
         tracker.recordReplacement(removed, added);
         added.forEach(group -> group.setFirstVersionNumber(versionNumber));
         for (RowGroup group : removed) {
             group.sealAt(getNextRowId());
+ changes.recordReplacement(group, context.snapshots().getHorizon());
             context.snapshots()
                     .getRetiredParts()
                     .retireGroup(group, versionNumber, context.clock().getMonotonicNanos());
@@ -240,7 +243,7 @@ public final class TableStore {
                 runs.toArray(IndexRun[]::new),
                 coveredEndRowId,
                 List.copyOf(epochs),
-                timeline,
+                timeline, changes,
                 previous.keyCoder()));
         for (IndexRun run : previous.runs()) {
             if (!runs.contains(run)) {
@@ -335,6 +338,7 @@ public final class TableStore {
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
         isClosed = true;
+ changes.cancelRequests();
         incompleteRuns.discardRuns(_ -> true);
         context.snapshots().getCorruptions().remove(id);
         List<RowGroup> groups = version.groups().listGroups();

@@ -1,0 +1,136 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.vector.KeyHashes;
+import io.livemirror.execution.scan.ColumnRange;
+import io.livemirror.execution.scan.RangeIndex;
+import io.livemirror.storage.RowGroupReader;
+import io.livemirror.storage.TableHistory;
+import io.livemirror.storage.memory.PairArray;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of a partial that a bound which follows {@code now()} will pass in the next minutes. Such a bound passes a few
+ * rows of many row groups, and the index finds them without visiting the others. For one thread at a time.
+ */
+final class BoundIndex {
+    private static final long MIN_LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(2);
+    private static final long MAX_LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(32);
+
+    /** The clocks of gateways differ, so a bound can move back a little. */
+    private static final long MARGIN_MICROS = TimeUnit.SECONDS.toMicros(5);
+
+    /** The next index looks twice as far ahead while one has at most this many entries. */
+    private static final int TARGET_ENTRY_COUNT = 1024;
+
+    private static final int MAX_UNINDEXED_ROW_COUNT = 1 << 16;
+
+    private final ColumnRange range;
+    private final long lookaheadMicros;
+
+    /** (Value, row id) in value order, visible or not. */
+    private final PairArray entries = new PairArray(16);
+
+    private final List<DenseRange> denseRanges = new ArrayList<>();
+    private long endRowId;
+    private long lastUsedValue;
+
+    /** Row ids that have too many rows in the index's range to list them. */
+    record DenseRange(long firstRowId, long endRowId, ColumnStatistics statistics) {}
+
+    BoundIndex(ColumnRange part, long firstRowId) {
+        this(part, firstRowId, MIN_LOOKAHEAD_MICROS);
+    }
+
+    private BoundIndex(ColumnRange part, long firstRowId, long lookaheadMicros) {
+        this.lookaheadMicros = lookaheadMicros;
+        // Indexes that were built together then expire at different times.
+        long spreadMicros = Math.floorMod(KeyHashes.hashLong(firstRowId ^ part.upper()), lookaheadMicros / 2);
+        range = ColumnRange.ofBounds(
+                part.column(),
+                Math.min(part.lower(), part.lower() - MARGIN_MICROS),
+                Math.max(part.upper(), part.upper() + lookaheadMicros + spreadMicros));
+        endRowId = firstRowId;
+        lastUsedValue = part.upper();
+    }
+
+    boolean coversRange(ColumnRange part) {
+        return range.lower() <= part.lower() && part.upper() <= range.upper();
+    }
+
+    /** Returns whether the bound is about to leave the index. */
+    boolean isExpiring() {
+        return range.upper() - lastUsedValue < MARGIN_MICROS;
+    }
+
+    /** Returns an empty index that continues from the bound's last position. */
+    BoundIndex createSuccessor(long firstRowId) {
+        long nextMicros = entries.getSize() <= TARGET_ENTRY_COUNT ? 2 * lookaheadMicros : lookaheadMicros / 2;
+        return new BoundIndex(
+                ColumnRange.ofBounds(range.column(), lastUsedValue, lastUsedValue),
+                firstRowId,
+                Math.clamp(nextMicros, MIN_LOOKAHEAD_MICROS, MAX_LOOKAHEAD_MICROS));
+    }
+
+    void extendIfBehind(ListedRowScanner rows, long newEndRowId, Runnable progressListener) {
+        if (newEndRowId - endRowId > MAX_UNINDEXED_ROW_COUNT) {
+            addRows(rows, newEndRowId, progressListener);
+        }
+    }
+
+    /** Indexes the rows up to {@code newEndRowId}, and runs {@code progressListener} after each row group. */
+    void addRows(ListedRowScanner rows, long newEndRowId, Runnable progressListener) {
+        for (TableHistory.Span span : rows.history().listSpans(endRowId, newEndRowId)) {
+            try (RowGroupReader reader = span.view().openReader()) {
+                EncodedColumn column = rows.openColumns(reader, span.toRow())[range.column()];
+                RangeIndex index = RangeIndex.tryBuild(column, range, span.fromRow(), span.toRow());
+                if (index == null) {
+                    denseRanges.add(new DenseRange(span.firstRowId(), span.endRowId(), column.getStatistics()));
+                } else {
+                    for (int position = 0; position < index.values().length; position++) {
+                        entries.addPair(index.values()[position], span.rowIds().applyAsLong(index.rowIndexes()[position]));
+                    }
+                }
+            }
+            progressListener.run();
+        }
+        entries.sortByKey();
+        endRowId = newEndRowId;
+    }
+
+    /** Returns the ascending ids below {@code toRowId} of the listed rows in {@code part} that are visible. */
+    long[] findVisibleRows(ColumnRange part, TableHistory history, long toRowId) {
+        lastUsedValue = part.upper();
+        int low = 0;
+        for (int high = entries.getSize(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (entries.getKey(middle) < part.lower()) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return IntStream.range(low, entries.getSize())
+                .takeWhile(index -> entries.getKey(index) <= part.upper())
+                .mapToLong(entries::getValue)
+                .filter(rowId -> rowId < toRowId && history.isVisible(rowId))
+                .sorted()
+                .toArray();
+    }
+
+    /** Returns the ranges of ids in which the rows of {@code part} are not listed. */
+    List<DenseRange> listUnindexedRanges(ColumnRange part) {
+        List<DenseRange> unindexed = new ArrayList<>(denseRanges);
+        unindexed.removeIf(dense -> part.rejectsAll(dense.statistics));
+        unindexed.add(new DenseRange(endRowId, Long.MAX_VALUE, ColumnStatistics.UNKNOWN));
+        return unindexed;
+    }
+
+    long getRetainedBytes() {
+        return 24L * entries.getSize() + 64L * denseRanges.size();
+    }
+}

@@ -1,0 +1,57 @@
+package io.livemirror.execution.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.plan.PlanNode.Aggregate;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.scan.ThreadedContext;
+import io.livemirror.storage.SnapshotPin;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StoredAggregateCacheTest {
+    private static final int ROW_COUNT = 20_480;
+
+    /** Every row is updated every few seconds, so flushes and rewrites drop rows that the last run has counted. */
+    @ParameterizedTest
+    @CsvSource({"count, 1, true", "count, 2, true", "count, 8, false", "max, 1, false", "min, 1, false"})
+    void cachedAnswerEqualsScan(String function, int intervalSeconds, boolean isScannedOnce, @TempDir Path directory) throws IOException {
+        try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {
+            AggregateCache cache = new AggregateCache(1 << 28, parcels, 4096);
+            for (int loadCount = 0; loadCount < 2; loadCount++) {
+                parcels.truncateRows();
+                parcels.loadRows(ROW_COUNT);
+                for (int run = 0; run < 16; run++) {
+                    IntStream.range(0, 10 * intervalSeconds).forEach(_ -> parcels.updateRows(100_000, 150));
+                    Aggregate node = parcels.createDashboard(function, 1, 4_000_000);
+                    long scannedCount = checkAnswer(parcels, cache, node, parcels.nowMicros, directory)
+                            + checkAnswer(parcels, cache, node, parcels.nowMicros - 300_000, directory);
+                    assertThat(isScannedOnce && run > 0 ? scannedCount : 0).as("row groups scanned in run %d", run).isZero();
+                }
+            }
+            assertThat(parcels.store.getTableStatistics().getFirst().rewriteCount()).isPositive();
+        }
+    }
+
+    /** Returns the number of row groups that the cached run has scanned. */
+    private static long checkAnswer(ParcelStore parcels, AggregateCache cache, Aggregate node, long timestamp, Path directory) {
+        ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
+        cache.findQuery(aggregate);
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        try (SnapshotPin pin = parcels.store.pinSnapshot(timestamp)) {
+            List<PinnedSource> sources = List.of(new PinnedSource(1, "source", pin));
+            CachedScan scan = new CachedScan(aggregate, cache.findQuery(aggregate), sources, context);
+            MorselSource answer = Aggregations.runCachedScan(node, scan, context);
+            long scannedCount = context.getCounter("Row groups scanned");
+            assertThat(ParcelStore.matchesScan(answer, node, sources, context)).isTrue();
+            return scannedCount;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.livemirror.storage;
+
+import io.livemirror.storage.history.HistorySnapshot;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/**
+ * One table at the snapshot of a pin, addressed by row id, with its recent deletions. A row id keeps its values through
+ * flushes and rewrites, so an aggregate of one snapshot can be corrected for another. Valid while the pin is open. Thread-safe.
+ */
+public interface TableHistory {
+    /** The rows of one row group whose ids are in a range, as the indexes from {@code fromRow} to {@code toRow}. */
+    record Span(RowGroupView view, int fromRow, int toRow, long firstRowId, long endRowId, IntToLongFunction rowIds) {}
+
+    /** Receives some rows of one row group, and returns whether to continue. */
+    interface RowVisitor {
+        boolean visitRows(RowGroupReader reader, int[] ascendingRowIndexes);
+    }
+
+    /** Returns an id that is unique in this process, and equal for the snapshots of one table in one store. */
+    long getId();
+
+    /** Returns the id below which rows have been truncated. */
+    long getFloorRowId();
+
+    /** Returns the id of the first row that was inserted after the snapshot. */
+    long getEndRowId();
+
+    /** Returns the stored rows of a range of the snapshot's ids, visible or not, in order. */
+    List<Span> listSpans(long firstRowId, long endRowId);
+
+    /** Returns about the size of {@link #listSpans}, in constant time. */
+    int countRowGroups(long firstRowId, long endRowId);
+
+    boolean isVisible(long rowId);
+
+    /**
+     * Passes the timestamp and the row id of each deletion in ({@code afterTimestamp}, {@code throughTimestamp}], or returns
+     * false if they are no longer kept. Both are timestamps of pins, in any order relative to this one.
+     */
+    boolean tryVisitDeletions(long afterTimestamp, long throughTimestamp, HistorySnapshot.EntryConsumer consumer);
+
+    /**
+     * Passes the rows {@code ascendingRowIds} in order. They may be deleted, or newer than the snapshot. Returns false if
+     * one is no longer kept, or if the visitor has stopped.
+     */
+    boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor);
+
+    /** Asks that the deletions after the snapshot, and their rows, be kept for a few seconds if memory allows. */
+    void requestRetention();
+}
