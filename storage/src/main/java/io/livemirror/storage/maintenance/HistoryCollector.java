@@ -9,6 +9,7 @@ import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.table.GroupTracker;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -27,6 +28,9 @@ final class HistoryCollector {
 
     private final long horizon;
     private final long windowStart;
+    /** Chains are trimmed up to the horizon, or a recent pin, whose entries would otherwise have to be collapsed. */
+    private final long chainTrimTimestamp;
+
     private final PinSet pins;
     private int collapsedChunkCount;
     private int removedGroupCount;
@@ -40,6 +44,10 @@ final class HistoryCollector {
         long windowMicros =
                 TimeUnit.MICROSECONDS.convert(context.configuration().historyWindow());
         windowStart = Math.max(horizon, Long.MIN_VALUE + windowMicros) - windowMicros;
+        chainTrimTimestamp = Arrays.stream(pins.listTimestamps(horizon, 0, Long.MAX_VALUE))
+                .filter(timestamp -> timestamp >= windowStart)
+                .findFirst()
+                .orElse(horizon);
     }
 
     /** Returns whether the step has stopped before collecting everything that it could. */
@@ -100,7 +108,7 @@ final class HistoryCollector {
                 removeGroup(table, group);
                 return;
             }
-            trimChain(group, windowStart, Long.MAX_VALUE);
+            trimChain(group, Long.MAX_VALUE);
         }
         if (!group.getChain().isEmpty() || group.getLiveRowCount() == 0) {
             table.getTracker().watchGroup(group, group.getChain().getHeapBytes());
@@ -118,7 +126,7 @@ final class HistoryCollector {
         long heapBytes = 0;
         for (RetiredGroup retired : retiredGroups) {
             if (!retired.group().isReserved()) {
-                trimChain(retired.group(), windowStart, retired.endVersionNumber());
+                trimChain(retired.group(), retired.endVersionNumber());
             }
             heapBytes += retired.group().getChain().getHeapBytes();
         }
@@ -129,11 +137,11 @@ final class HistoryCollector {
         return group.getLiveRowCount() == 0 && group.getChain().getLastTimestamp() <= horizon && table.isSealed(group);
     }
 
-    private void trimChain(RowGroup group, long timestamp, long endVersionNumber) {
+    private void trimChain(RowGroup group, long endVersionNumber) {
         DeletionChain chain = group.getChain();
         if (!isExhausted() && !chain.isEmpty()) {
-            long[] pinTimestamps = pins.listTimestamps(timestamp, group.getFirstVersionNumber(), endVersionNumber);
-            int droppedChunkCount = chain.trimEntries(timestamp, pinTimestamps);
+            long[] pinTimestamps = pins.listTimestamps(chainTrimTimestamp, group.getFirstVersionNumber(), endVersionNumber);
+            int droppedChunkCount = chain.trimEntries(chainTrimTimestamp, pinTimestamps);
             collapsedChunkCount += pinTimestamps.length == 0 ? 0 : droppedChunkCount;
         }
     }

@@ -46,7 +46,7 @@ public final class ManyTablesBenchmark {
     private long endMicros;
 
     private ManyTablesBenchmark(String[] arguments) {
-        url = "jdbc:postgresql://%s:%s/livemirror?user=admin".formatted(arguments[0], arguments[1]);
+        url = "jdbc:postgresql://%s:%s/livemirror?user=livemirror".formatted(arguments[0], arguments[1]);
         sourceCount = Integer.parseInt(arguments[2]);
         tableCount = Integer.parseInt(arguments[3]);
     }
