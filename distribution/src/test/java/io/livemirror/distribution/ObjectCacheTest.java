@@ -258,7 +258,7 @@ class ObjectCacheTest {
     private RowGroup openFile(ObjectName name) throws IOException {
         FileData file = FileData.openObject(
                 new SourceObjects(store, spills, new ObjectReferences(), POOL, 1), name, Caching.BACKGROUND);
-        return RowGroup.createForFile(file, 0, ROW_COUNT, 0, null);
+        return RowGroup.createForFile(file, 0, ROW_COUNT, null);
     }
 
     private void assertColumn(int fileIndex, int columnIndex) {

@@ -2,7 +2,6 @@ package io.livemirror.storage;
 
 /** One row group at the timestamp of a pin. Reading it after the pin is closed fails. Thread-safe. */
 public interface RowGroupView {
-    
 
     /** Returns the number of leading rows that were inserted at or before the snapshot, deleted ones included. */
     int getRowCount();
@@ -12,8 +11,6 @@ public interface RowGroupView {
      * {@code target}. Bits at and after {@link #getRowCount} are clear.
      */
     void copyVisibility(int firstWordIndex, int wordCount, long[] target);
-
-    
 
     /**
      * Opens the columns, which costs one atomic increment. Close the reader after each unit of work: a long scan then

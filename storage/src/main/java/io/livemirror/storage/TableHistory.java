@@ -20,6 +20,9 @@ public interface TableHistory {
     /** Returns an id that is unique in this process, and equal for the snapshots of one table in one store. */
     long getId();
 
+    /** Returns a timestamp such that {@link #listSpans} has every row that is visible at it or later. */
+    long getHorizon();
+
     /** Returns the id below which rows have been truncated. */
     long getFloorRowId();
 

@@ -204,9 +204,13 @@ class ModelBasedTest {
                     .filter(rowId -> before.isVisible(rowId) && !after.isVisible(rowId))
                     .toArray();
             LongStream.Builder reported = LongStream.builder();
-            assertThat(after.tryVisitDeletions(earlier.getTimestamp(), later.getTimestamp(), (_, rowId) -> reported.add(rowId)))
+            assertThat(after.tryVisitDeletions(
+                            earlier.getTimestamp(), later.getTimestamp(), (_, rowId) -> reported.add(rowId)))
                     .isTrue();
-            assertThat(reported.build().filter(rowId -> rowId >= after.getFloorRowId() && rowId < before.getEndRowId()).sorted().toArray())
+            assertThat(reported.build()
+                            .filter(rowId -> rowId >= after.getFloorRowId() && rowId < before.getEndRowId())
+                            .sorted()
+                            .toArray())
                     .isEqualTo(diedRowIds);
             assertThat(after.tryVisitRows(diedRowIds, (_, _) -> true)).isTrue();
         }

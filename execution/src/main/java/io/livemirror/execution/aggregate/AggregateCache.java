@@ -72,7 +72,7 @@ final class AggregateCache {
     synchronized @Nullable Query findQuery(ScanAggregate aggregate) {
         long nowNanos = clock.getMonotonicNanos();
         evictQueries(nowNanos);
- deletedRows.evictIdleTables();
+        deletedRows.evictIdleTables();
         List<Query> candidates = queriesByShape.computeIfAbsent(aggregate.shape(), _ -> new ArrayList<>());
         Query query = null;
         double smallestShift = MAX_BOUND_SHIFT_MICROS;
@@ -228,8 +228,10 @@ final class AggregateCache {
                     : null;
         }
 
-        private synchronized List<CachedPartial> resetPartials(int sourceId, TableHistory history, List<CachedPartial> partials) {
-            SourcePartials previous = partialsBySource.put(sourceId, new SourcePartials(history.getId(), new ArrayList<>(partials)));
+        private synchronized List<CachedPartial> resetPartials(
+                int sourceId, TableHistory history, List<CachedPartial> partials) {
+            SourcePartials previous =
+                    partialsBySource.put(sourceId, new SourcePartials(history.getId(), new ArrayList<>(partials)));
             if (previous != null) {
                 previous.partials.forEach(this::dropPartial);
             }

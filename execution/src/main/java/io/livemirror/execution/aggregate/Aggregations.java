@@ -51,7 +51,7 @@ public final class Aggregations {
     static MorselSource runCachedScan(Aggregate node, CachedScan scan, OperatorContext context) {
         BlockingOperator merger = new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
-        
+
         context.expectRows(scan.countUncachedRows());
         context.runPipeline(scan, merger::createSink);
         return merger.finishInput();

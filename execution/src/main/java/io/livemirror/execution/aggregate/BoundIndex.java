@@ -39,6 +39,9 @@ final class BoundIndex {
     private long endRowId;
     private long lastUsedValue;
 
+    /** The index can lack rows that are visible only before this timestamp. */
+    private long horizon = Long.MIN_VALUE;
+
     /** Row ids that have too many rows in the index's range to list them. */
     record DenseRange(long firstRowId, long endRowId, ColumnStatistics statistics) {}
 
@@ -58,8 +61,8 @@ final class BoundIndex {
         lastUsedValue = part.upper();
     }
 
-    boolean coversRange(ColumnRange part) {
-        return range.lower() <= part.lower() && part.upper() <= range.upper();
+    boolean coversRange(ColumnRange part, long timestamp) {
+        return timestamp >= horizon && range.lower() <= part.lower() && part.upper() <= range.upper();
     }
 
     /** Returns whether the bound is about to leave the index. */
@@ -92,13 +95,15 @@ final class BoundIndex {
                     denseRanges.add(new DenseRange(span.firstRowId(), span.endRowId(), column.getStatistics()));
                 } else {
                     for (int position = 0; position < index.values().length; position++) {
-                        entries.addPair(index.values()[position], span.rowIds().applyAsLong(index.rowIndexes()[position]));
+                        entries.addPair(
+                                index.values()[position], span.rowIds().applyAsLong(index.rowIndexes()[position]));
                     }
                 }
             }
             progressListener.run();
         }
         entries.sortByKey();
+        horizon = Math.max(horizon, rows.history().getHorizon());
         endRowId = newEndRowId;
     }
 

@@ -30,7 +30,9 @@ final class CachedPartial {
     record Content(
             Aggregator aggregator,
             long timestamp,
-            long endRowId, long minRowId, long visibleRowCount,
+            long endRowId,
+            long minRowId,
+            long visibleRowCount,
             @Nullable ColumnRange timeRange,
             List<BoundIndex> boundIndexes) {
         long getRetainedBytes() {
@@ -96,7 +98,8 @@ final class CachedPartial {
     boolean tryLock(TableHistory history) {
         long scanNanos = (getEndRowId(history) - firstRowId) * LOCK_TIMEOUT_NANOS_PER_ROW;
         try {
-            return lock.tryAcquire(Math.clamp(scanNanos, MIN_LOCK_TIMEOUT_NANOS, MAX_LOCK_TIMEOUT_NANOS), TimeUnit.NANOSECONDS);
+            return lock.tryAcquire(
+                    Math.clamp(scanNanos, MIN_LOCK_TIMEOUT_NANOS, MAX_LOCK_TIMEOUT_NANOS), TimeUnit.NANOSECONDS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;

@@ -37,7 +37,7 @@ final class CachedScan implements MorselSource {
     private final AggregateCache.Query query;
     private final OperatorContext context;
     private final List<Morsel> morsels = new ArrayList<>();
- private final List<TableHistory> histories = new ArrayList<>();
+    private final List<TableHistory> histories = new ArrayList<>();
     /** The query's calls, and {@code count(*)} to find the groups whose rows have all been removed. */
     private final AggregateLayout layout;
 
@@ -120,12 +120,13 @@ final class CachedScan implements MorselSource {
 
     /** The state of one thread. */
     private final class PartialReader {
-        private final PartialUpdater updater = new PartialUpdater(aggregate, layout, query, this::checkProgress, context);
+        private final PartialUpdater updater =
+                new PartialUpdater(aggregate, layout, query, this::checkProgress, context);
 
         /** Null in a refresh. */
         private @Nullable BatchSink sink;
 
- private int maxGroupCount;
+        private int maxGroupCount;
 
         private Aggregator checkProgress(Aggregator aggregator) {
             // The sources that a long scan has finished need the changes since its snapshot too.
@@ -183,8 +184,11 @@ final class CachedScan implements MorselSource {
             partial.content = null;
             boolean splits = failure == PartialUpdater.Failure.INEXACT || partial.wasRescanned;
             List<CachedPartial> parts = partial.splitRange(
-                    morsel.history, Math.ceilDiv(query.getMinPartialRowCount(), MIN_SPLIT_SIZE_DIVISOR), splits ? SPLIT_COUNT : 1);
-            List<Content> contents = parts.stream().map(part -> scanRange(morsel, part)).toList();
+                    morsel.history,
+                    Math.ceilDiv(query.getMinPartialRowCount(), MIN_SPLIT_SIZE_DIVISOR),
+                    splits ? SPLIT_COUNT : 1);
+            List<Content> contents =
+                    parts.stream().map(part -> scanRange(morsel, part)).toList();
             for (int index = 0; index < parts.size(); index++) {
                 parts.get(index).wasRescanned = true;
                 storeContent(parts.get(index), contents.get(index), states);
@@ -194,11 +198,14 @@ final class CachedScan implements MorselSource {
 
         private Content scanRange(Morsel morsel, CachedPartial partial) {
             countRowGroups("Row groups scanned", morsel, partial);
-            return updater.startUpdate(morsel.source, morsel.history, partial, null).addNewRows();
+            return updater.startUpdate(morsel.source, morsel.history, partial, null)
+                    .addNewRows();
         }
 
         private void countRowGroups(String counterName, Morsel morsel, CachedPartial partial) {
-            context.addCounter(counterName, morsel.history.countRowGroups(partial.firstRowId, partial.getEndRowId(morsel.history)));
+            context.addCounter(
+                    counterName,
+                    morsel.history.countRowGroups(partial.firstRowId, partial.getEndRowId(morsel.history)));
         }
 
         private void storeContent(CachedPartial partial, Content content, List<Batch> states) {

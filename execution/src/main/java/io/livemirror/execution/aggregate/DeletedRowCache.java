@@ -100,7 +100,8 @@ final class DeletedRowCache {
             VectorBuffer buffer = new VectorBuffer(column.type().getStoredType());
             if (!history.tryVisitRows(
                     Arrays.copyOfRange(rowIds, firstIndex, rowIds.length),
-                    (reader, rows) -> reader.getSchemaVersion() <= table.version() && copyValues(reader, column, rows, buffer))) {
+                    (reader, rows) ->
+                            reader.getSchemaVersion() <= table.version() && copyValues(reader, column, rows, buffer))) {
                 return null;
             }
             values = new Values(firstIndex, buffer.toVector());
@@ -124,7 +125,8 @@ final class DeletedRowCache {
     }
 
     private static boolean copyValues(RowGroupReader reader, ColumnSchema schema, int[] rows, VectorBuffer target) {
-        EncodedColumn column = ColumnAdapter.adaptColumn(reader.findColumn(schema.id()), schema, rows[rows.length - 1] + 1);
+        EncodedColumn column =
+                ColumnAdapter.adaptColumn(reader.findColumn(schema.id()), schema, rows[rows.length - 1] + 1);
         if (column.getType().getPhysicalType() != PhysicalType.LONG
                 && column.getMaxByteLength() > MAX_AVERAGE_VALUE_BYTES
                 && column.sumByteLengths(rows, 0, rows.length) > (long) MAX_AVERAGE_VALUE_BYTES * rows.length) {
@@ -155,7 +157,8 @@ final class DeletedRowCache {
         return selected.isEmpty() ? null : selected;
     }
 
-    private boolean tryCoverInterval(Deque<Chunk> chunks, TableHistory history, long afterTimestamp, long throughTimestamp) {
+    private boolean tryCoverInterval(
+            Deque<Chunk> chunks, TableHistory history, long afterTimestamp, long throughTimestamp) {
         if (!chunks.isEmpty() && chunks.getLast().throughTimestamp < afterTimestamp) {
             chunks.forEach(Chunk::markEvicted);
             chunks.clear();
@@ -166,7 +169,8 @@ final class DeletedRowCache {
                 && (throughTimestamp <= end || tryReadChunk(history, end, throughTimestamp, chunks::addLast));
     }
 
-    private boolean tryReadChunk(TableHistory history, long afterTimestamp, long throughTimestamp, Consumer<Chunk> consumer) {
+    private boolean tryReadChunk(
+            TableHistory history, long afterTimestamp, long throughTimestamp, Consumer<Chunk> consumer) {
         PairArray deletions = new PairArray(256);
         boolean isKept = history.tryVisitDeletions(afterTimestamp, throughTimestamp, (timestamp, rowId) -> {
             if (deletions.getSize() < MAX_CHUNK_ROW_COUNT) {
@@ -194,7 +198,9 @@ final class DeletedRowCache {
         long nowNanos = clock.getMonotonicNanos();
         if (nowNanos - lastEvictionNanos > RETENTION_NANOS) {
             lastEvictionNanos = nowNanos;
-            chunksByHistoryId.keySet().forEach(id -> chunksByHistoryId.computeIfPresent(id, (_, chunks) -> evictOldChunks(chunks)));
+            chunksByHistoryId
+                    .keySet()
+                    .forEach(id -> chunksByHistoryId.computeIfPresent(id, (_, chunks) -> evictOldChunks(chunks)));
         }
     }
 }

@@ -69,7 +69,11 @@ record ListedRowScanner(TableScan scan, PinnedSource source, TableHistory histor
 
     /** Selects the rows of a range of ids that were deleted in ({@code afterTimestamp}, {@code throughTimestamp}]. */
     static List<Selection> selectDeletedRows(
-            List<DeletedRowCache.Chunk> chunks, long afterTimestamp, long throughTimestamp, long firstRowId, long endRowId) {
+            List<DeletedRowCache.Chunk> chunks,
+            long afterTimestamp,
+            long throughTimestamp,
+            long firstRowId,
+            long endRowId) {
         List<Selection> selections = new ArrayList<>();
         for (DeletedRowCache.Chunk chunk : chunks) {
             int from = chunk.countRowsBefore(firstRowId);
@@ -77,7 +81,8 @@ record ListedRowScanner(TableScan scan, PinnedSource source, TableHistory histor
             int count = 0;
             for (int index = from; index < from + indexes.length; index++) {
                 indexes[count] = index;
-                count += chunk.timestamps[index] > afterTimestamp && chunk.timestamps[index] <= throughTimestamp ? 1 : 0;
+                count +=
+                        chunk.timestamps[index] > afterTimestamp && chunk.timestamps[index] <= throughTimestamp ? 1 : 0;
             }
             if (count > 0) {
                 selections.add(new Selection(chunk, count == indexes.length ? indexes : Arrays.copyOf(indexes, count)));
@@ -131,7 +136,8 @@ record ListedRowScanner(TableScan scan, PinnedSource source, TableHistory histor
             int[] indexes = selection.indexes;
             DeletedRowCache.Values[] values = new DeletedRowCache.Values[columns.size()];
             for (int column = 0; column < values.length; column++) {
-                DeletedRowCache.Values found = selection.chunk.findValues(owner.history, owner.scan.table(), columns.get(column), minRowId);
+                DeletedRowCache.Values found =
+                        selection.chunk.findValues(owner.history, owner.scan.table(), columns.get(column), minRowId);
                 if (found == null) {
                     return false;
                 }
@@ -144,7 +150,8 @@ record ListedRowScanner(TableScan scan, PinnedSource source, TableHistory histor
                     count++;
                 }
                 for (int column = 0; column < values.length; column++) {
-                    buffers.get(column).appendRange(values[column].vector(), indexes[from] - values[column].firstIndex(), count);
+                    buffers.get(column)
+                            .appendRange(values[column].vector(), indexes[from] - values[column].firstIndex(), count);
                 }
                 from += count;
                 rowCount += count;
@@ -157,7 +164,8 @@ record ListedRowScanner(TableScan scan, PinnedSource source, TableHistory histor
 
         void flushRows() {
             if (rowCount > 0) {
-                owner.scanner.scanListedRows(owner.openColumns(this, rowCount), ranges, Vectors.createRange(0, rowCount), rowCount, sink);
+                owner.scanner.scanListedRows(
+                        owner.openColumns(this, rowCount), ranges, Vectors.createRange(0, rowCount), rowCount, sink);
                 buffers.forEach(VectorBuffer::reset);
                 rowCount = 0;
             }

@@ -30,7 +30,6 @@ final class PartialUpdater {
 
     private static final int MAX_UNDONE_INSERTION_COUNT = 1 << 20;
 
-    
     /** One for each bound of the time range. */
     private static final int MAX_BOUND_INDEX_COUNT = 2;
 
@@ -61,7 +60,8 @@ final class PartialUpdater {
         this.progressListener = progressListener;
         this.aggregate = aggregate;
         this.layout = layout;
-        scanner = new RowGroupScanner(aggregate.shape().scan(), aggregate.shape().filter(), List.of(), context);
+        scanner =
+                new RowGroupScanner(aggregate.shape().scan(), aggregate.shape().filter(), List.of(), context);
         ranges = aggregate.listRanges(aggregate.timeRange());
         for (List<Expression> expressions : aggregate.shape().projections()) {
             projections.add(new Projection(expressions, context.getEvaluationContext()));
@@ -117,7 +117,8 @@ final class PartialUpdater {
         Failure correctRows(long sourceMinRowId) {
             Remover remover = new Remover(aggregator);
             try {
-                boolean isCorrected = tryApplyDeletions(sourceMinRowId, remover) && remover.isExact && tryMoveTimeRange(remover);
+                boolean isCorrected =
+                        tryApplyDeletions(sourceMinRowId, remover) && remover.isExact && tryMoveTimeRange(remover);
                 return !remover.isExact ? Failure.INEXACT : isCorrected ? null : Failure.UNAVAILABLE;
             } catch (LivemirrorException e) {
                 // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
@@ -161,7 +162,11 @@ final class PartialUpdater {
                         minRowId = firstRowId;
                         adder.accept(batch);
                     })
-                    && rows.tryScanRows(LongStream.range(commonEndRowId, previous.endRowId()).toArray(), previousRanges, remover);
+                    && rows.tryScanRows(
+                            LongStream.range(commonEndRowId, previous.endRowId())
+                                    .toArray(),
+                            previousRanges,
+                            remover);
         }
 
         private boolean tryMoveTimeRange(Remover remover) {
@@ -169,8 +174,10 @@ final class PartialUpdater {
             ColumnRange previousRange = previous.timeRange();
             return timeRange == null
                     || previousRange == null
-                    || (timeRange.subtract(previousRange).stream().allMatch(entering -> tryScanTimeRange(entering, createAdder(aggregator)))
-                            && previousRange.subtract(timeRange).stream().allMatch(leaving -> tryScanTimeRange(leaving, remover)));
+                    || (timeRange.subtract(previousRange).stream()
+                                    .allMatch(entering -> tryScanTimeRange(entering, createAdder(aggregator)))
+                            && previousRange.subtract(timeRange).stream()
+                                    .allMatch(leaving -> tryScanTimeRange(leaving, remover)));
         }
 
         /** Outputs the visible rows of both snapshots that pass the filter with {@code part} as its time range. */
@@ -189,7 +196,7 @@ final class PartialUpdater {
         private BoundIndex getBoundIndex(ColumnRange part) {
             List<BoundIndex> indexes = previous.boundIndexes();
             for (BoundIndex index : indexes) {
-                if (index.coversRange(part)) {
+                if (index.coversRange(part, timestamp)) {
                     index.extendIfBehind(rows, commonEndRowId, this::reportProgress);
                     // The least recently used index stays first.
                     indexes.remove(index);
@@ -230,7 +237,14 @@ final class PartialUpdater {
                 aggregator = progressListener.apply(aggregator);
             }
             scanner.reportScannedRows();
-            return new Content(aggregator, timestamp, endRowId, minRowId, visibleRowCount, aggregate.timeRange(), previous.boundIndexes());
+            return new Content(
+                    aggregator,
+                    timestamp,
+                    endRowId,
+                    minRowId,
+                    visibleRowCount,
+                    aggregate.timeRange(),
+                    previous.boundIndexes());
         }
 
         private void scanSpan(TableHistory.Span span, List<ColumnRange> spanRanges, BatchSink sink) {

@@ -22,7 +22,7 @@ public record RangeIndex(int[] rowIndexes, long[] values) {
         long[] allRows = new long[BlockSelection.WORD_COUNT];
         Arrays.fill(allRows, -1);
         int endBlockIndex = range.rejectsAll(column.getStatistics()) ? 0 : EncodedColumn.countBlocks(toRow);
-for (int blockIndex = fromRow / BLOCK_ROW_COUNT; blockIndex < endBlockIndex; blockIndex++) {
+        for (int blockIndex = fromRow / BLOCK_ROW_COUNT; blockIndex < endBlockIndex; blockIndex++) {
             if (range.rejectsAll(column.getBlockStatistics(blockIndex))) {
                 continue;
             }
@@ -39,8 +39,6 @@ for (int blockIndex = fromRow / BLOCK_ROW_COUNT; blockIndex < endBlockIndex; blo
                 values.addLong(block.getLong(rowIndex));
             }
         }
-        return new RangeIndex( rowIndexes.toIntArray(), values.toLongArray());
+        return new RangeIndex(rowIndexes.toIntArray(), values.toLongArray());
     }
-
-    
 }

@@ -77,7 +77,7 @@ class AggregateCacheTest {
                 default -> {}
             }
             nowNanos.addAndGet(random.nextInt(2_000_000_000));
-bound += (random.nextInt(100) - 20) * timeStep;
+            bound += (random.nextInt(100) - 20) * timeStep;
             for (int index = 0; index < templates.size(); index++) {
                 if (random.nextInt(4) == 0) {
                     continue;
@@ -89,7 +89,10 @@ bound += (random.nextInt(100) - 20) * timeStep;
                 if (query != null && random.nextInt(5) == 0) {
                     new CacheRefresh(aggregate, query, sources).refreshSource(sources.getFirst(), context);
                 } else if (query != null) {
-                    assertThat(formatRows(Aggregations.runCachedScan(node, new CachedScan(aggregate, query, sources, context), context), node))
+                    assertThat(formatRows(
+                                    Aggregations.runCachedScan(
+                                            node, new CachedScan(aggregate, query, sources, context), context),
+                                    node))
                             .as("step %d of %s", step, node)
                             .isEqualTo(scanRows(node, sources));
                 }

@@ -75,7 +75,8 @@ public final class FileCountBenchmark {
             nanos.sort(null);
             System.out.printf("%s in microseconds:", name);
             for (double percentile : new double[] {50, 99, 99.99, 100}) {
-                System.out.printf(" p%s=%.1f", percentile, nanos.get((int) ((nanos.size() - 1) * percentile / 100)) / 1e3);
+                System.out.printf(
+                        " p%s=%.1f", percentile, nanos.get((int) ((nanos.size() - 1) * percentile / 100)) / 1e3);
             }
             System.out.println();
         });

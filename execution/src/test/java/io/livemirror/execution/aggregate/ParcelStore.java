@@ -58,7 +58,9 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
             1,
             "public",
             "parcel",
-            IntStream.range(0, TYPES.size()).mapToObj(id -> new ColumnSchema(id, "c" + id, TYPES.get(id), id > 0, null)).toList(),
+            IntStream.range(0, TYPES.size())
+                    .mapToObj(id -> new ColumnSchema(id, "c" + id, TYPES.get(id), id > 0, null))
+                    .toList(),
             List.of(0));
 
     private static final List<String> STATUSES = List.of("created", "sorted", "in_transit", "delivered");
@@ -100,7 +102,8 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
         while (keyCount < rowCount) {
             commitChanges(50_000, () -> {
                 for (int count = 0; count < 1024; count++) {
-                    builder.insert(fillRow(keyCount++, nowMicros - random.nextLong(rowCount * LOADED_ROW_INTERVAL_MICROS)));
+                    builder.insert(
+                            fillRow(keyCount++, nowMicros - random.nextLong(rowCount * LOADED_ROW_INTERVAL_MICROS)));
                 }
             });
         }
@@ -162,21 +165,37 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
     /** Returns the count, or another {@code function} of the time, by hub, of the parcels that have been in a status for long. */
     Aggregate createDashboard(String function, int statusIndex, long ageMicros) {
         Expression filter = new And(List.of(
-                ExpressionResolver.resolveOperator("=", new ColumnReference(2, DataType.TEXT), Literal.ofText(STATUSES.get(statusIndex))),
                 ExpressionResolver.resolveOperator(
-                        "<", new ColumnReference(1, DataType.TIMESTAMPTZ), Literal.ofLong(DataType.TIMESTAMPTZ, nowMicros - ageMicros))));
+                        "=", new ColumnReference(2, DataType.TEXT), Literal.ofText(STATUSES.get(statusIndex))),
+                ExpressionResolver.resolveOperator(
+                        "<",
+                        new ColumnReference(1, DataType.TIMESTAMPTZ),
+                        Literal.ofLong(DataType.TIMESTAMPTZ, nowMicros - ageMicros))));
         boolean isCount = function.equals("count");
         AggregateCall call = AggregateFunctions.createCall(
-                function, isCount ? List.of() : List.of(1), isCount ? List.of() : List.of(DataType.TIMESTAMPTZ), false, AggregateCall.NO_FILTER, List.of());
-        return new Aggregate(new TableScan(SCHEMA, List.of(2, 3, 1), isCount ? 1 : 2, filter), Aggregate.Step.SINGLE, List.of(0), List.of(call));
+                function,
+                isCount ? List.of() : List.of(1),
+                isCount ? List.of() : List.of(DataType.TIMESTAMPTZ),
+                false,
+                AggregateCall.NO_FILTER,
+                List.of());
+        return new Aggregate(
+                new TableScan(SCHEMA, List.of(2, 3, 1), isCount ? 1 : 2, filter),
+                Aggregate.Step.SINGLE,
+                List.of(0),
+                List.of(call));
     }
 
     /** Returns whether {@code answer} is that of a scan without the cache. */
-    static boolean matchesScan(MorselSource answer, Aggregate node, List<PinnedSource> sources, ThreadedContext context) {
+    static boolean matchesScan(
+            MorselSource answer, Aggregate node, List<PinnedSource> sources, ThreadedContext context) {
         BlockingOperator operator = Aggregations.create(node, context);
-        context.runPipeline(TableScans.open((TableScan) node.input(), sources, List.of(), context), operator::createSink);
+        context.runPipeline(
+                TableScans.open((TableScan) node.input(), sources, List.of(), context), operator::createSink);
         return Stream.of(answer, operator.finishInput())
-                        .map(rows -> ThreadedContext.formatRows(rows, PlanNodes.getOutputTypes(node)).stream().sorted().toList())
+                        .map(rows -> ThreadedContext.formatRows(rows, PlanNodes.getOutputTypes(node)).stream()
+                                .sorted()
+                                .toList())
                         .distinct()
                         .count()
                 == 1;
@@ -214,7 +233,8 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
         tasks.add(() -> {
             try {
                 ObjectInventory inventory = engine.getInventory(1);
-                inventory.deleteObjects(inventory.listCandidates(garbage, new long[0]).names());
+                inventory.deleteObjects(
+                        inventory.listCandidates(garbage, new long[0]).names());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -259,7 +279,8 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
 
         @Override
         public List<String> list(String prefix) {
-            return List.copyOf(objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
+            return List.copyOf(
+                    objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
         }
 
         @Override

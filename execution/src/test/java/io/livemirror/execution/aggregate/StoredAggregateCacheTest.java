@@ -22,7 +22,8 @@ class StoredAggregateCacheTest {
     /** Every row is updated every few seconds, so flushes and rewrites drop rows that the last run has counted. */
     @ParameterizedTest
     @CsvSource({"count, 1, true", "count, 2, true", "count, 8, false", "max, 1, false", "min, 1, false"})
-    void cachedAnswerEqualsScan(String function, int intervalSeconds, boolean isScannedOnce, @TempDir Path directory) throws IOException {
+    void cachedAnswerEqualsScan(String function, int intervalSeconds, boolean isScannedOnce, @TempDir Path directory)
+            throws IOException {
         try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {
             AggregateCache cache = new AggregateCache(1 << 28, parcels, 4096);
             for (int loadCount = 0; loadCount < 2; loadCount++) {
@@ -33,15 +34,19 @@ class StoredAggregateCacheTest {
                     Aggregate node = parcels.createDashboard(function, 1, 4_000_000);
                     long scannedCount = checkAnswer(parcels, cache, node, parcels.nowMicros, directory)
                             + checkAnswer(parcels, cache, node, parcels.nowMicros - 300_000, directory);
-                    assertThat(isScannedOnce && run > 0 ? scannedCount : 0).as("row groups scanned in run %d", run).isZero();
+                    assertThat(isScannedOnce && run > 0 ? scannedCount : 0)
+                            .as("row groups scanned in run %d", run)
+                            .isZero();
                 }
             }
-            assertThat(parcels.store.getTableStatistics().getFirst().rewriteCount()).isPositive();
+            assertThat(parcels.store.getTableStatistics().getFirst().rewriteCount())
+                    .isPositive();
         }
     }
 
     /** Returns the number of row groups that the cached run has scanned. */
-    private static long checkAnswer(ParcelStore parcels, AggregateCache cache, Aggregate node, long timestamp, Path directory) {
+    private static long checkAnswer(
+            ParcelStore parcels, AggregateCache cache, Aggregate node, long timestamp, Path directory) {
         ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
         cache.findQuery(aggregate);
         ThreadedContext context = new ThreadedContext(1 << 30, directory);

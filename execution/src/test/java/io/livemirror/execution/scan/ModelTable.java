@@ -61,8 +61,8 @@ public final class ModelTable {
     private static final int HISTORY_LENGTH = 3;
 
     private final long historyId = NEXT_HISTORY_ID.incrementAndGet();
- private final List<Row> rowsById = new ArrayList<>();
- private final Random random;
+    private final List<Row> rowsById = new ArrayList<>();
+    private final Random random;
     private final long timeStep;
     private final List<Group> groups = new ArrayList<>();
     private long timestamp;
@@ -75,7 +75,7 @@ public final class ModelTable {
     }
 
     private static final class Group {
-        
+
         final List<Row> rows = new ArrayList<>();
         final List<AppendableColumn> columns = TYPES.stream()
                 .map(type -> new AppendableColumn(type, Arena.ofAuto()))
@@ -151,7 +151,7 @@ public final class ModelTable {
         long id = nextId++;
         Row row = new Row();
         row.insertedAt = timestamp;
- rowsById.add(row);
+        rowsById.add(row);
         row.values = new Object[] {
             id,
             chooseNull(10, random.nextInt(50) == 0 ? "42" : "status" + random.nextInt(6)),
@@ -213,13 +213,21 @@ public final class ModelTable {
         }
 
         @Override
+        public long getHorizon() {
+            return timestamp - HISTORY_LENGTH;
+        }
+
+        @Override
         public long getFloorRowId() {
             return 0;
         }
 
         @Override
         public long getEndRowId() {
-            return rowsById.size() - rowsById.reversed().stream().takeWhile(row -> row.insertedAt > snapshot).count();
+            return rowsById.size()
+                    - rowsById.reversed().stream()
+                            .takeWhile(row -> row.insertedAt > snapshot)
+                            .count();
         }
 
         @Override
@@ -230,7 +238,13 @@ public final class ModelTable {
                 int from = group.countRowsBefore(firstRowId);
                 int to = group.countRowsBefore(endRowId);
                 if (from < to) {
-                    spans.add(new Span(new View(group, snapshot, to), from, to, group.getRowId(from), group.getRowId(to - 1) + 1, group::getRowId));
+                    spans.add(new Span(
+                            new View(group, snapshot, to),
+                            from,
+                            to,
+                            group.getRowId(from),
+                            group.getRowId(to - 1) + 1,
+                            group::getRowId));
                 }
             }
             return spans;
@@ -315,7 +329,6 @@ public final class ModelTable {
     }
 
     private record View(Group group, long snapshot, int rowCount) implements RowGroupView, RowGroupReader {
-        
 
         @Override
         public int getRowCount() {
@@ -332,8 +345,6 @@ public final class ModelTable {
                 }
             }
         }
-
-        
 
         @Override
         public RowGroupReader openReader() {

@@ -25,12 +25,9 @@ public final class DeletionChain extends HistoryLog {
     private static final RoaringBitmap NO_ROWS = new RoaringBitmap();
 
     private volatile List<CollapsedSet> collapsedSets = List.of();
-    
 
     /** The trimmed deletions that are newer than {@code pinTimestamp} but not than the next pin. Immutable. */
     private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes) {}
-
-    
 
     public void appendDeletion(long timestamp, int rowIndex) {
         appendEntry(timestamp, rowIndex);
@@ -40,8 +37,6 @@ public final class DeletionChain extends HistoryLog {
     public boolean isEmpty() {
         return !hasEntries() && collapsedSets.isEmpty();
     }
-
-    
 
     /** Sets the bits of the rows deleted after {@code timestamp}. Bit 0 of {@code words} is row {@code firstRowIndex}. */
     public void undoDeletions(long timestamp, int firstRowIndex, int rowCount, long[] words) {
@@ -55,8 +50,6 @@ public final class DeletionChain extends HistoryLog {
             }
         }
     }
-
-    
 
     /**
      * Drops entries at or below {@code timestamp}, and the sets that no pin needs.
@@ -73,7 +66,7 @@ public final class DeletionChain extends HistoryLog {
             collapsedSets = collapseEntries(dropped, pinTimestamps);
         }
         if (expired.length > 0) {
-            
+
             replaceLeadingChunks(expired.length, null);
         }
         return expired.length;

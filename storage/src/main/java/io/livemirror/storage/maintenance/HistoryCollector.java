@@ -81,7 +81,10 @@ final class HistoryCollector {
         for (; visitedCount < Math.min(dueCount, MAX_VISITED_GROUP_COUNT) && !isExhausted(); visitedCount++) {
             collectGroup(table, tracker.removeWatchedGroup());
         }
-        hasRemainingDeletions = tracker.getDeletions().trimEntries(Math.min(windowStart, table.getVersion().changes().getRetainedTimestamp()), checkpointTimestamp);
+        hasRemainingDeletions = tracker.getDeletions()
+                .trimEntries(
+                        Math.min(windowStart, table.getVersion().changes().getRetainedTimestamp()),
+                        checkpointTimestamp);
         return dueCount - visitedCount;
     }
 
@@ -140,7 +143,8 @@ final class HistoryCollector {
     private void trimChain(RowGroup group, long endVersionNumber) {
         DeletionChain chain = group.getChain();
         if (!isExhausted() && !chain.isEmpty()) {
-            long[] pinTimestamps = pins.listTimestamps(chainTrimTimestamp, group.getFirstVersionNumber(), endVersionNumber);
+            long[] pinTimestamps =
+                    pins.listTimestamps(chainTrimTimestamp, group.getFirstVersionNumber(), endVersionNumber);
             int droppedChunkCount = chain.trimEntries(chainTrimTimestamp, pinTimestamps);
             collapsedChunkCount += pinTimestamps.length == 0 ? 0 : droppedChunkCount;
         }

@@ -39,6 +39,9 @@ public final class MaintenanceScheduler {
     private static final int MIN_BUSY_HISTORY_BYTES = 1 << 13;
     private static final int MIN_BUSY_ROW_COUNT = 256;
 
+    /** How far below the horizon changes are kept for the first, long scan of a cached aggregate. */
+    private static final long MAX_RETENTION_MICROS = TimeUnit.SECONDS.toMicros(60);
+
     /** Most pins end sooner than this, so their write buffers are not worth spilling while memory is plentiful. */
     private static final long PINNED_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(15);
     /** A source spills its history only if it has this fraction of the node's, so that idle ones write no tiny files. */
@@ -75,7 +78,10 @@ public final class MaintenanceScheduler {
         }
 
         boolean hasRemainingWork() {
-            return historyBytes > 0 || table.getVersion().changes().hasReplacedGroups() || table.getTracker().getWatchedCount() > 0 || maintenance.hasPostponedJobs();
+            return historyBytes > 0
+                    || table.getVersion().changes().hasReplacedGroups()
+                    || table.getTracker().getWatchedCount() > 0
+                    || maintenance.hasPostponedJobs();
         }
 
         boolean isBusy() {
@@ -214,12 +220,7 @@ public final class MaintenanceScheduler {
         if (entry.table.isClosed()) {
             return;
         }
-        RecentChanges changes = entry.table.getVersion().changes();
-        if (source.budget().getPressure().isAtLeast(Pressure.HIGH)) {
-            changes.cancelRequests();
-        } else {
-            changes.expireRequests(nowNanos);
-        }
+        expireRetention(entry.table.getVersion().changes(), nowNanos);
         entry.lastVisitNanos = nowNanos;
         entry.visitedNextRowId = entry.table.getNextRowId();
         HistoryCollector collector =
@@ -240,6 +241,17 @@ public final class MaintenanceScheduler {
         if (entry.hasRemainingWork()) {
             watchedEntries.add(entry);
         }
+    }
+
+    private void expireRetention(RecentChanges changes, long nowNanos) {
+        Pressure pressure = source.budget().getPressure();
+        if (pressure.isAtLeast(Pressure.HIGH)) {
+            changes.cancelRequests();
+            return;
+        }
+        long maxMicros = pressure == Pressure.LOW ? MAX_RETENTION_MICROS : MAX_RETENTION_MICROS / 20;
+        changes.expireRequests(
+                nowNanos, Math.max(source.snapshots().getHorizon(), Long.MIN_VALUE + maxMicros) - maxMicros);
     }
 
     private void startHistorySpill(long nowNanos) {

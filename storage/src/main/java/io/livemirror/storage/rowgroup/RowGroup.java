@@ -43,7 +43,6 @@ public final class RowGroup {
             RowData data,
             RowIdMap rowIds,
             long[] liveBits,
-            
             @Nullable RangeObject object) {
         this.firstRowId = firstRowId;
         this.endRowId = endRowId;
@@ -68,17 +67,11 @@ public final class RowGroup {
     }
 
     /** Creates the row group of a file, with all rows live. The caller applies the later deletions. */
-    public static RowGroup createForFile(
-            FileData file, long firstRowId, long endRowId, @Nullable RangeObject object) {
+    public static RowGroup createForFile(FileData file, long firstRowId, long endRowId, @Nullable RangeObject object) {
         return takeOverFile(
                 file,
                 () -> new RowGroup(
-                        firstRowId,
-                        endRowId,
-                        file,
-                        file.getRowIds(),
-                        Bitmaps.createFull(file.getRowCount()),
-                        object));
+                        firstRowId, endRowId, file, file.getRowIds(), Bitmaps.createFull(file.getRowCount()), object));
     }
 
     /** Creates the row group of a file, in which exactly the rows of {@code sources} not deleted at {@code timestamp} are live. */
@@ -110,20 +103,14 @@ public final class RowGroup {
                 liveBits[rowIndex >>> 6] |= 1L << rowIndex;
             }
         }
-        return new RowGroup(
-                object.firstRowId(), object.endRowId(), file, file.getRowIds(), liveBits, object);
+        return new RowGroup(object.firstRowId(), object.endRowId(), file, file.getRowIds(), liveBits, object);
     }
 
     /** Returns a row group that shares this one's columns, for a part of its range and the snapshots from {@code timestamp}. */
     public RowGroup createPart(long partFirstRowId, long partEndRowId, long timestamp) {
         long[] partBits = copyUndeletedBits(timestamp, partFirstRowId, partEndRowId);
         RowGroup part = new RowGroup(
-                partFirstRowId,
-                partEndRowId,
-                Objects.requireNonNull(tryReferenceData()),
-                rowIds,
-                partBits,
-                null);
+                partFirstRowId, partEndRowId, Objects.requireNonNull(tryReferenceData()), rowIds, partBits, null);
         part.copyDeletions(List.of(this), timestamp, Long.MAX_VALUE);
         return part;
     }
@@ -279,6 +266,7 @@ public final class RowGroup {
         }
     }
 
+    /** Returns a number that is higher in each later row group. */
     public long getId() {
         return id;
     }

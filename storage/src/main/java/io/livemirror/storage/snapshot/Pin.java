@@ -90,7 +90,13 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public @Nullable TableHistory findHistory(int tableId) {
         TableVersion table = findTable(tableId);
-        return table == null ? null : new PinnedHistory(this, table, () -> registry.findCurrentTable(tableId));
+        return table == null
+                ? null
+                : new PinnedHistory(
+                        this,
+                        Math.min(timestamp, registry.getHorizon()),
+                        table,
+                        () -> registry.findCurrentTable(tableId));
     }
 
     <T> T readFiles(Supplier<T> reader) {

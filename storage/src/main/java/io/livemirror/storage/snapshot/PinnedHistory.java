@@ -18,9 +18,11 @@ final class PinnedHistory implements TableHistory {
     private final TableVersion table;
     private final Supplier<@Nullable TableVersion> currentVersion;
     private final long endRowId;
+    private final long horizon;
 
-    PinnedHistory(Pin pin, TableVersion table, Supplier<@Nullable TableVersion> currentVersion) {
+    PinnedHistory(Pin pin, long horizon, TableVersion table, Supplier<@Nullable TableVersion> currentVersion) {
         this.pin = pin;
+        this.horizon = horizon;
         this.table = table;
         this.currentVersion = currentVersion;
         endRowId = pin.readFiles(() -> table.timeline().findEndRowId(pin.getTimestamp()));
@@ -29,6 +31,11 @@ final class PinnedHistory implements TableHistory {
     @Override
     public long getId() {
         return table.changes().getId();
+    }
+
+    @Override
+    public long getHorizon() {
+        return horizon;
     }
 
     @Override
@@ -67,7 +74,8 @@ final class PinnedHistory implements TableHistory {
     @Override
     public boolean isVisible(long rowId) {
         RowGroup group = table.groups().findGroup(rowId);
-        int rowIndex = group == null ? -1 : pin.readFiles(() -> group.getRowIds().findRowIndex(rowId));
+        int rowIndex =
+                group == null ? -1 : pin.readFiles(() -> group.getRowIds().findRowIndex(rowId));
         if (group == null || rowIndex < 0 || rowId >= endRowId) {
             return false;
         }
@@ -78,14 +86,16 @@ final class PinnedHistory implements TableHistory {
     }
 
     @Override
-    public boolean tryVisitDeletions(long afterTimestamp, long throughTimestamp, HistorySnapshot.EntryConsumer consumer) {
+    public boolean tryVisitDeletions(
+            long afterTimestamp, long throughTimestamp, HistorySnapshot.EntryConsumer consumer) {
         return table.changes().getDeletions().tryVisitEntries(afterTimestamp, throughTimestamp, consumer);
     }
 
     @Override
     public boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor) {
         for (int position = 0; position < ascendingRowIds.length; ) {
-            int count = visitGroup(table.groups().findGroup(ascendingRowIds[position]), ascendingRowIds, position, visitor);
+            int count =
+                    visitGroup(table.groups().findGroup(ascendingRowIds[position]), ascendingRowIds, position, visitor);
             if (count == 0) {
                 count = visitUnpinnedGroup(ascendingRowIds, position, visitor);
             }
@@ -105,7 +115,9 @@ final class PinnedHistory implements TableHistory {
             }
         }
         TableVersion current = currentVersion.get();
-        return current == null ? 0 : visitGroup(current.groups().findGroup(rowIds[position]), rowIds, position, visitor);
+        return current == null
+                ? 0
+                : visitGroup(current.groups().findGroup(rowIds[position]), rowIds, position, visitor);
     }
 
     /** Visits the rows from {@code position} until {@code group} lacks one. Returns their number, or -1 to stop. */

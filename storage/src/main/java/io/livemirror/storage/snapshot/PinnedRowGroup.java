@@ -10,7 +10,6 @@ import io.livemirror.storage.rowgroup.RowGroup;
  * which an expired lease can cause at any time, so each result is returned only if the pin was still open after it.
  */
 record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroupView {
-    
 
     @Override
     public int getRowCount() {
@@ -23,8 +22,6 @@ record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroup
         Bitmaps.retainRange(target, wordCount, 0, Math.max(0, rowCount - firstWordIndex * Long.SIZE));
         pin.checkOpen();
     }
-
-    
 
     @Override
     public RowGroupReader openReader() {

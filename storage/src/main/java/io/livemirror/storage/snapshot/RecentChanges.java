@@ -72,12 +72,12 @@ public final class RecentChanges {
         return !replacedGroups.isEmpty();
     }
 
-    /** Frees the row groups that no request of the last seconds needs. */
-    public void expireRequests(long nowNanos) {
+    /** Frees the row groups that no request of the last seconds needs. A request counts from {@code minTimestamp} at most. */
+    public void expireRequests(long nowNanos, long minTimestamp) {
         requests.removeIf(request -> nowNanos - request.nanos > RETENTION_NANOS);
         long timestamp = requestedTimestamp.getAndSet(Long.MAX_VALUE);
         if (timestamp != Long.MAX_VALUE) {
-            requests.add(new Request(timestamp, nowNanos));
+            requests.add(new Request(Math.max(timestamp, minTimestamp), nowNanos));
         }
         freeGroups(getRetainedTimestamp());
     }

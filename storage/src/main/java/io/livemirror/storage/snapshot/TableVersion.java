@@ -17,7 +17,8 @@ public record TableVersion(
         IndexRun[] runs,
         long coveredEndRowId,
         List<TableEpoch> epochs,
-        InsertionTimeline timeline, RecentChanges changes,
+        InsertionTimeline timeline,
+        RecentChanges changes,
         KeyCoder keyCoder) {
     public TableEpoch findEpoch(long timestamp) {
         int index = epochs.size() - 1;

@@ -38,10 +38,10 @@ public final class GroupTracker {
     public record Totals(RowGroupList localGroups, int uploadedFileCount, long uploadedRowCount, long uploadedBytes) {}
 
     GroupTracker(DeletionLog deletions) {
- this.deletions = deletions;
-}
+        this.deletions = deletions;
+    }
 
-/** Thread-safe. */
+    /** Thread-safe. */
     public Totals getTotals() {
         return totals;
     }

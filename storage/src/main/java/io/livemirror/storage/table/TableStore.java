@@ -50,8 +50,8 @@ public final class TableStore {
         id = schema.id();
         recentKeys = new RecentKeyTable(context.budget().getIndexAccount());
         KeyCoder coder = new KeyCoder(schema, context.configuration().keyHashBits());
-        version =
-                new TableVersion(RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, changes, coder);
+        version = new TableVersion(
+                RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, changes, coder);
         context.snapshots().publishTable(id, version);
     }
 
@@ -130,7 +130,13 @@ public final class TableStore {
         schema = newSchema;
         KeyCoder coder = new KeyCoder(newSchema, context.configuration().keyHashBits());
         publishVersion(new TableVersion(
-                version.groups(), version.runs(), version.coveredEndRowId(), version.epochs(), timeline, changes, coder));
+                version.groups(),
+                version.runs(),
+                version.coveredEndRowId(),
+                version.epochs(),
+                timeline,
+                changes,
+                coder));
     }
 
     public boolean isSealed(RowGroup group) {
@@ -162,19 +168,22 @@ public final class TableStore {
 
     /** Swaps row groups in one version. The removed ones are freed once no pin has them. */
     public void replaceGroups(List<RowGroup> removed, List<RowGroup> added) {
+        removed.forEach(
+                group -> changes.recordReplacement(group, context.snapshots().getHorizon()));
         long versionNumber = publishVersion(new TableVersion(
                 version.groups().replaceGroups(removed, added),
                 version.runs(),
                 version.coveredEndRowId(),
                 version.epochs(),
-                timeline, changes,
+                timeline,
+                changes,
                 version.keyCoder()));
         sourceFileBytes.addAndGet(sumFileBytes(added) - sumFileBytes(removed));
         tracker.recordReplacement(removed, added);
         added.forEach(group -> group.setFirstVersionNumber(versionNumber));
         for (RowGroup group : removed) {
             group.sealAt(getNextRowId());
- changes.recordReplacement(group, context.snapshots().getHorizon());
+
             context.snapshots()
                     .getRetiredParts()
                     .retireGroup(group, versionNumber, context.clock().getMonotonicNanos());
@@ -243,7 +252,8 @@ public final class TableStore {
                 runs.toArray(IndexRun[]::new),
                 coveredEndRowId,
                 List.copyOf(epochs),
-                timeline, changes,
+                timeline,
+                changes,
                 previous.keyCoder()));
         for (IndexRun run : previous.runs()) {
             if (!runs.contains(run)) {
@@ -338,7 +348,7 @@ public final class TableStore {
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
         isClosed = true;
- changes.cancelRequests();
+        changes.cancelRequests();
         incompleteRuns.discardRuns(_ -> true);
         context.snapshots().getCorruptions().remove(id);
         List<RowGroup> groups = version.groups().listGroups();

@@ -54,7 +54,8 @@ public final class ManyTablesBenchmark {
     public static void main(String[] arguments) throws Exception {
         ManyTablesBenchmark benchmark = new ManyTablesBenchmark(arguments);
         benchmark.createDefinitions();
-        try (IngestClient client = IngestClient.connect(List.of(arguments[0] + ":" + (Integer.parseInt(arguments[1]) + 1)))) {
+        try (IngestClient client =
+                IngestClient.connect(List.of(arguments[0] + ":" + (Integer.parseInt(arguments[1]) + 1)))) {
             benchmark.runLoad(client, Integer.parseInt(arguments[4]));
         }
     }
@@ -64,7 +65,9 @@ public final class ManyTablesBenchmark {
                 Statement statement = connection.createStatement()) {
             connection.setAutoCommit(false);
             for (int index = 0; index < tableCount; index++) {
-                statement.execute("CREATE TABLE t%05d (id bigint PRIMARY KEY, status text, amount integer, sequence_number bigint)".formatted(index));
+                statement.execute(
+                        "CREATE TABLE t%05d (id bigint PRIMARY KEY, status text, amount integer, sequence_number bigint)"
+                                .formatted(index));
             }
             connection.setAutoCommit(true);
             for (int index = 0; index < sourceCount; index++) {
@@ -74,7 +77,9 @@ public final class ManyTablesBenchmark {
     }
 
     private void runLoad(IngestClient client, int seconds) throws InterruptedException, ExecutionException {
-        List<TableSchema> tables = client.listTables().stream().sorted(Comparator.comparing(TableSchema::name)).toList();
+        List<TableSchema> tables = client.listTables().stream()
+                .sorted(Comparator.comparing(TableSchema::name))
+                .toList();
         List<Callable<Void>> tasks = new ArrayList<>();
         IntStream.range(0, sourceCount)
                 .mapToObj(index -> client.openSource("s" + index))
@@ -92,7 +97,10 @@ public final class ManyTablesBenchmark {
             lags.sort(null);
             System.out.printf(
                     "%s: lag_p50_ms=%.1f lag_p99_ms=%.1f lag_max_ms=%.1f%n",
-                    minute == 0 ? "warm-up" : "minute " + minute, lags.get(lags.size() / 2), lags.get(lags.size() * 99 / 100), lags.getLast());
+                    minute == 0 ? "warm-up" : "minute " + minute,
+                    lags.get(lags.size() / 2),
+                    lags.get(lags.size() * 99 / 100),
+                    lags.getLast());
         });
         System.out.println("wrong_answer_count=" + wrongAnswerCount);
     }
@@ -144,7 +152,9 @@ public final class ManyTablesBenchmark {
                 Timestamps.sleepUntil(micros);
                 double lagMillis = measureLag(statement, tableIndex, micros);
                 lagsByMinute
-                        .computeIfAbsent(TimeUnit.MICROSECONDS.toMinutes(micros - startMicros), _ -> Collections.synchronizedList(new ArrayList<>()))
+                        .computeIfAbsent(
+                                TimeUnit.MICROSECONDS.toMinutes(micros - startMicros),
+                                _ -> Collections.synchronizedList(new ArrayList<>()))
                         .add(lagMillis);
             }
         }
@@ -154,14 +164,17 @@ public final class ManyTablesBenchmark {
     /** The time by which a probe is late counts as lag, and a probe that fails has infinite lag. */
     private double measureLag(Statement statement, int tableIndex, long scheduledMicros) {
         long sentMicros = Timestamps.getCurrentMicros();
-        String query = "SELECT (extract(epoch FROM snapshot_timestamp()) * 1000000)::bigint, count(*), sum(sequence_number) FROM t%05d";
+        String query =
+                "SELECT (extract(epoch FROM snapshot_timestamp()) * 1000000)::bigint, count(*), sum(sequence_number) FROM t%05d";
         try (ResultSet result = statement.executeQuery(query.formatted(tableIndex))) {
             result.next();
             long snapshotMicros = result.getLong(1);
-            long changeCount = Math.floorDiv(snapshotMicros - getCommitMicros(tableIndex), Timestamps.MICROS_PER_SECOND) + 1;
+            long changeCount =
+                    Math.floorDiv(snapshotMicros - getCommitMicros(tableIndex), Timestamps.MICROS_PER_SECOND) + 1;
             long updateCount = changeCount / 2;
             long expectedSum = updateCount * updateCount + changeCount % 2 * (changeCount - 1);
-            if (result.getLong(2) != sourceCount * (changeCount - updateCount) || result.getLong(3) != sourceCount * expectedSum) {
+            if (result.getLong(2) != sourceCount * (changeCount - updateCount)
+                    || result.getLong(3) != sourceCount * expectedSum) {
                 wrongAnswerCount.incrementAndGet();
             }
             return (sentMicros - snapshotMicros + sentMicros - scheduledMicros) / 1e3;
