@@ -5,6 +5,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.object.ObjectName;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,9 @@ public interface SourceStore extends AutoCloseable {
 
     /** Thread-safe. */
     List<TableStatistics> getTableStatistics();
+
+    /** Returns the statistics of those of {@code tableIds} that the store has. Thread-safe. */
+    List<TableStatistics> getTableStatistics(Set<Integer> tableIds);
 
     /** Returns the size of all tables' data files, in constant time. Thread-safe. */
     long getFileBytes();

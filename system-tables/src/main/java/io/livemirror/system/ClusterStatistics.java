@@ -3,15 +3,18 @@ package io.livemirror.system;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.time.Clock;
 import io.livemirror.sql.relation.RelationStatistics;
-import io.livemirror.system.StatusMessage.Topic;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sizes of the tables over all sources, for the planner. They are collected only while queries ask for them, so an
- * idle cluster sends nothing.
+ * idle cluster sends nothing. Among many tables, only those that queries ask for are collected.
  */
 public final class ClusterStatistics {
     private static final long REFRESH_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -20,6 +23,11 @@ public final class ClusterStatistics {
 
     private static final long MAX_WAIT_MILLIS = 100;
     private static final int NODES_PER_AGE_STEP = 8;
+
+    private static final int MAX_ALWAYS_COLLECTED_TABLE_COUNT = 64;
+
+    /** A statement that asks for more tables than this, one by one, probably lists all of them. */
+    private static final int MAX_EXTRA_REFRESH_COUNT = 32;
 
     private record TableSize(long rowCount, long fileBytes, Map<Integer, ColumnStatistics> columnRanges) {
         static final TableSize EMPTY = new TableSize(0, 0, Map.of());
@@ -31,11 +39,22 @@ public final class ClusterStatistics {
         }
     }
 
-    private record Sample(long timeNanos, Map<Integer, TableSize> sizesByTableId) {}
+    private record Sample(long timeNanos, TableSize size) {}
 
     private final StatusExchange exchange;
     private final Clock clock;
-    private volatile Sample sample;
+    private final Map<Integer, Sample> samplesByTableId = new ConcurrentHashMap<>();
+    private final Set<Integer> requestedTableIds = ConcurrentHashMap.newKeySet();
+
+    /** That of a table which the last collection of all tables has not found. */
+    private volatile Sample defaultSample;
+
+    /** The tables of the last refresh, or null for all. */
+    private @Nullable Set<Integer> refreshedTableIds;
+
+    /** The refreshes of single other tables since then. */
+    private final Map<Integer, CompletableFuture<Boolean>> extraRefreshes = new HashMap<>();
+
     private long refreshStartNanos;
     private CompletableFuture<Boolean> refresh = CompletableFuture.completedFuture(true);
 
@@ -43,7 +62,7 @@ public final class ClusterStatistics {
         this.exchange = exchange;
         this.clock = clock;
         refreshStartNanos = clock.getMonotonicNanos() - TimeUnit.DAYS.toNanos(1);
-        sample = new Sample(refreshStartNanos, Map.of());
+        defaultSample = new Sample(refreshStartNanos, TableSize.EMPTY);
     }
 
     public RelationStatistics getStatistics(int tableId) {
@@ -53,7 +72,7 @@ public final class ClusterStatistics {
 
     /** Returns a table's row count from the last collection, or 0. It never blocks. */
     public long getLastRowCount(int tableId) {
-        return sample.sizesByTableId.getOrDefault(tableId, TableSize.EMPTY).rowCount;
+        return getSample(tableId).size.rowCount;
     }
 
     public long getFileBytes(int tableId) {
@@ -62,14 +81,19 @@ public final class ClusterStatistics {
 
     private TableSize getSize(int tableId) {
         long nowNanos = clock.getMonotonicNanos();
-        long ageNanos = scaleAge(nowNanos - sample.timeNanos);
+        long ageNanos = scaleAge(nowNanos - getSample(tableId).timeNanos);
         if (ageNanos >= REFRESH_AGE_NANOS) {
-            CompletableFuture<Boolean> started = startRefresh(nowNanos);
+            CompletableFuture<Boolean> started = startRefresh(nowNanos, tableId);
             if (ageNanos >= WAIT_AGE_NANOS) {
                 started.join();
             }
         }
-        return sample.sizesByTableId.getOrDefault(tableId, TableSize.EMPTY);
+        return getSample(tableId).size;
+    }
+
+    private Sample getSample(int tableId) {
+        requestedTableIds.add(tableId);
+        return samplesByTableId.getOrDefault(tableId, defaultSample);
     }
 
     /** Every gateway asks every node, so a large cluster collects less often and a node's cost stays constant. */
@@ -77,18 +101,30 @@ public final class ClusterStatistics {
         return ageNanos / Math.ceilDiv(Math.max(1, exchange.getNodeCount()), NODES_PER_AGE_STEP);
     }
 
-    private synchronized CompletableFuture<Boolean> startRefresh(long nowNanos) {
-        if (scaleAge(nowNanos - refreshStartNanos) >= REFRESH_AGE_NANOS) {
+    private synchronized CompletableFuture<Boolean> startRefresh(long nowNanos, int tableId) {
+        boolean needsAllTables = extraRefreshes.size() == MAX_EXTRA_REFRESH_COUNT;
+        if (needsAllTables || scaleAge(nowNanos - refreshStartNanos) >= REFRESH_AGE_NANOS) {
             refreshStartNanos = nowNanos;
-            refresh = CompletableFuture.supplyAsync(this::collectSample, Thread::startVirtualThread)
-                    .completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+            refreshedTableIds = needsAllTables || exchange.getTableCount() <= MAX_ALWAYS_COLLECTED_TABLE_COUNT
+                    ? null
+                    : Set.copyOf(requestedTableIds);
+            requestedTableIds.clear();
+            extraRefreshes.clear();
+            refresh = startCollection(refreshedTableIds);
         }
-        return refresh;
+        return refreshedTableIds == null || refreshedTableIds.contains(tableId)
+                ? refresh
+                : extraRefreshes.computeIfAbsent(tableId, _ -> startCollection(Set.of(tableId)));
     }
 
-    private boolean collectSample() {
+    private CompletableFuture<Boolean> startCollection(@Nullable Set<Integer> tableIds) {
+        return CompletableFuture.supplyAsync(() -> collectSamples(tableIds), Thread::startVirtualThread)
+                .completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private boolean collectSamples(@Nullable Set<Integer> tableIds) {
         Map<Integer, TableSize> sizes = new HashMap<>();
-        for (SourceReplicas.Replica replica : SourceReplicas.selectReplicas(exchange.collectReports(Topic.STORES))
+        for (SourceReplicas.Replica replica : SourceReplicas.selectReplicas(exchange.collectTableReports(tableIds))
                 .values()) {
             replica.tables()
                     .forEach(table -> sizes.merge(
@@ -96,7 +132,14 @@ public final class ClusterStatistics {
                             new TableSize(table.liveRowCount(), table.fileBytes(), table.columnRanges()),
                             TableSize::merge));
         }
-        sample = new Sample(clock.getMonotonicNanos(), sizes);
+        long nowNanos = clock.getMonotonicNanos();
+        for (int tableId : Objects.requireNonNullElse(tableIds, sizes.keySet())) {
+            samplesByTableId.put(tableId, new Sample(nowNanos, sizes.getOrDefault(tableId, TableSize.EMPTY)));
+        }
+        if (tableIds == null) {
+            samplesByTableId.keySet().retainAll(sizes.keySet());
+            defaultSample = new Sample(nowNanos, TableSize.EMPTY);
+        }
         return true;
     }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Answers status requests about this node. */
@@ -30,20 +31,21 @@ public final class NodeReporter {
 
         return new Report(
                 topic == Topic.NODE ? measureHealth() : null,
-                topic == Topic.STORES ? listTables() : Map.of(),
+                topic == Topic.STORES ? listTables(request.tableIds()) : Map.of(),
                 topic == Topic.STORES ? environment.connector().listLocalStatuses() : List.of(),
                 topic == Topic.SESSIONS ? sessions.listSessions() : List.of(),
                 topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
                 request.signal() == null ? null : sessions.applySignal(request.signal()));
     }
 
-    private Map<Integer, List<TableStatistics>> listTables() {
+    private Map<Integer, List<TableStatistics>> listTables(@Nullable Set<Integer> tableIds) {
         Map<Integer, List<TableStatistics>> tables = new HashMap<>();
         environment
                 .resources()
                 .stores()
                 .getStores()
-                .forEach((sourceId, store) -> tables.put(sourceId, store.getTableStatistics()));
+                .forEach((sourceId, store) -> tables.put(
+                        sourceId, tableIds == null ? store.getTableStatistics() : store.getTableStatistics(tableIds)));
         return tables;
     }
 

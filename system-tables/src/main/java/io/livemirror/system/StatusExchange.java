@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +63,7 @@ public final class StatusExchange {
     public SessionSignal.Result sendSignal(SessionSignal signal) {
         int nodeId = signal.processId() / SessionStatus.PROCESS_IDS_PER_NODE;
         Report report = catalogService.getCatalog().nodes().containsKey(nodeId)
-                ? collectReports(List.of(nodeId), new Request(Topic.SIGNAL, signal))
+                ? collectReports(List.of(nodeId), new Request(Topic.SIGNAL, signal, null))
                         .get(nodeId)
                 : null;
         return report == null || report.signalResult() == null ? SessionSignal.Result.NOT_FOUND : report.signalResult();
@@ -74,7 +75,16 @@ public final class StatusExchange {
 
     /** Blocks, and returns the reports of the nodes that answered by node id. */
     SortedMap<Integer, Report> collectReports(Topic topic) {
-        return collectReports(catalogService.getCatalog().nodes().keySet(), new Request(topic, null));
+        return collectReports(catalogService.getCatalog().nodes().keySet(), new Request(topic, null, null));
+    }
+
+    /** Collects the reports of the stores, with only the tables {@code tableIds} unless that is null. */
+    SortedMap<Integer, Report> collectTableReports(@Nullable Set<Integer> tableIds) {
+        return collectReports(catalogService.getCatalog().nodes().keySet(), new Request(Topic.STORES, null, tableIds));
+    }
+
+    int getTableCount() {
+        return catalogService.getCatalog().tables().size();
     }
 
     private SortedMap<Integer, Report> collectReports(Collection<Integer> nodeIds, Request request) {

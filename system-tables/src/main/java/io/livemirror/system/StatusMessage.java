@@ -6,6 +6,7 @@ import io.livemirror.storage.MemoryUsage;
 import io.livemirror.storage.TableStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request or its reply on the STATUS channel. It is sent as JSON, so nodes of different releases can add fields. */
@@ -19,7 +20,10 @@ record StatusMessage(
         SIGNAL
     }
 
-    record Request(Topic topic, @Nullable SessionSignal signal) {}
+    record Request(
+            Topic topic,
+            @Nullable SessionSignal signal,
+            @Nullable Set<Integer> tableIds) {}
 
     /** One node's answer. Only the components of the request's topic are filled. */
     record Report(

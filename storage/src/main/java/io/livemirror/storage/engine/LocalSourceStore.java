@@ -28,8 +28,10 @@ import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the tables, the maintenance and the checkpoints of one source. */
@@ -260,6 +262,14 @@ final class LocalSourceStore implements SourceStore {
     @Override
     public List<TableStatistics> getTableStatistics() {
         return tables.getTables().stream().map(TableStore::computeStatistics).toList();
+    }
+
+    @Override
+    public List<TableStatistics> getTableStatistics(Set<Integer> tableIds) {
+        return tableIds.stream()
+                .flatMap(id -> Stream.ofNullable(tables.findTable(id)))
+                .map(TableStore::computeStatistics)
+                .toList();
     }
 
     @Override

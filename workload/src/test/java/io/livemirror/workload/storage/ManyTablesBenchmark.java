@@ -165,8 +165,9 @@ public final class ManyTablesBenchmark {
     private double measureLag(Statement statement, int tableIndex, long scheduledMicros) {
         long sentMicros = Timestamps.getCurrentMicros();
         String query =
-                "SELECT (extract(epoch FROM snapshot_timestamp()) * 1000000)::bigint, count(*), sum(sequence_number) FROM t%05d";
-        try (ResultSet result = statement.executeQuery(query.formatted(tableIndex))) {
+                "SELECT (extract(epoch FROM snapshot_timestamp()) * 1000000)::bigint, count(*), sum(sequence_number) FROM t%05d"
+                        .formatted(tableIndex);
+        try (ResultSet result = statement.executeQuery(query)) {
             result.next();
             long snapshotMicros = result.getLong(1);
             long changeCount =
