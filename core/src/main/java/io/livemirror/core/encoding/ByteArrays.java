@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
@@ -58,6 +59,16 @@ public final class ByteArrays {
         }
         return word;
     }
+
+/** Compares two ranges of one length. Up to 16 bytes take no branch that depends on it. */
+public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+if (length > 2 * Long.BYTES || leftStart > left.length - 2 * Long.BYTES || rightStart > right.length - 2 * Long.BYTES) {
+return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+}
+int firstEqualBits = Long.numberOfTrailingZeros(getLong(left, leftStart) ^ getLong(right, rightStart));
+int secondEqualBits = Long.numberOfTrailingZeros(getLong(left, leftStart + Long.BYTES) ^ getLong(right, rightStart + Long.BYTES));
+return firstEqualBits + firstEqualBits / Long.SIZE * secondEqualBits >= length * Byte.SIZE;
+}
 
     /** Returns the index of the first byte that equals {@code first} or {@code second}, or {@code end}. */
     public static int findEitherByte(byte[] data, int start, int end, byte first, byte second) {

@@ -8,12 +8,12 @@ import io.livemirror.core.vector.KeyHashes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers distinct byte strings from 0, in order of first appearance. */
+/** Numbers distinct byte strings from 0. */
 public final class StringInterner {
     /** The code of a null row. */
     public static final int NULL_CODE = -1;
-    /** A hash table of more slots exceeds the L2 cache, so its slots are loaded ahead of the probes. */
-    public static final int MIN_PREFETCH_SLOT_COUNT = 1 << 15;
+/** With fewer entries the table stays small, instead of having room for a whole batch of new strings. */
+private static final int MIN_BATCHED_SIZE = 1024;
 
     private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
@@ -25,12 +25,9 @@ public final class StringInterner {
     private Dictionary dictionary = new Dictionary(values, 0);
     /** Open addressing; a slot holds 32 hash bits above a code plus one, or 0. */
     private long[] slots;
-    /** By code plus one: a string of under 8 bytes with its length and the sign bit, or else its length and start. */
-    private long[] descriptors;
-    /** Keeps the compiler from removing the loads that only fill the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchedBits;
 
+private long[] hashes = {};
+private int[] newRows = {};
     private @Nullable BytesVector translatedDictionary;
     /** For each entry of {@link #translatedDictionary}, its code plus one, or 0 if it has not been seen. */
     private int[] translatedCodes = {};
@@ -38,7 +35,6 @@ public final class StringInterner {
     public StringInterner(int expectedSize) {
         this.expectedSize = expectedSize;
         slots = new long[Integer.highestOneBit(Math.max(expectedSize, 8)) * 4];
-        descriptors = new long[slots.length / 2 + 1];
     }
 
     /** Removes all strings and reuses the arrays, which invalidates the earlier dictionaries and values. */
@@ -58,7 +54,7 @@ public final class StringInterner {
     }
 
     public long getRetainedBytes() {
-        return values.data().length + 8L * values.starts().length + 12L * slots.length + 4L * translatedCodes.length;
+        return values.data().length + 8L * values.starts().length + 8L * slots.length + 4L * translatedCodes.length;
     }
 
     /** Returns the strings so far. Later strings do not modify the result, which is the same object until then. */
@@ -89,20 +85,59 @@ public final class StringInterner {
         if (getSize() == 0 && rowCount > 0 && rowCount < expectedSize) {
             presizeEntries(bytes, rowCount);
         }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            codes[rowIndex] =
-                    (int) KeyHashes.hashBytes(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
-        }
-        if (slots.length >= MIN_PREFETCH_SLOT_COUNT) {
-            prefetchEntries(codes, rowCount);
-        }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            codes[rowIndex] = nulls != null && nulls[rowIndex]
-                    ? NULL_CODE
-                    : findOrAddEntry(
-                            codes[rowIndex], bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
-        }
-    }
+if (getSize() < MIN_BATCHED_SIZE && 2L * (getSize() + rowCount) > slots.length) {
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+codes[rowIndex] = nulls != null && nulls[rowIndex] ? NULL_CODE : internValue(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
+}
+} else if (nulls == null) { internBatch(bytes, rowCount, codes); } else {
+int[] presentRows = new int[rowCount];
+int count = 0;
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+presentRows[count] = rowIndex;
+count += NullFlags.countPresent(nulls, rowIndex);
+}
+int[] presentCodes = new int[count];
+internBatch(bytes.select(presentRows, count), count, presentCodes);
+Arrays.fill(codes, 0, rowCount, NULL_CODE);
+for (int index = 0; index < count; index++) {codes[presentRows[index]] = presentCodes[index];}
+}
+}
+
+/** Hashes, probes, copies and compares in separate loops, in each of which the cache misses of the rows overlap. */
+private void internBatch(BytesVector strings, int rowCount, int[] codes) {
+byte[] data = strings.data();
+int[] starts = strings.starts();
+int[] lengths = strings.lengths();
+if (hashes.length < rowCount) {
+hashes = new long[rowCount];
+newRows = new int[rowCount];
+}
+long[] rowHashes = hashes;
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {rowHashes[rowIndex] = KeyHashes.hashBytes(data, starts[rowIndex], lengths[rowIndex]);}
+while (2L * (getSize() + rowCount) > slots.length) {slots = HashSlots.growSlots(slots);}
+int newCount = HashSlots.assignByHash(slots, getSize(), rowHashes, rowCount, codes, newRows);
+addEntries(strings, newCount);
+for (int rowIndex = 0; newCount < rowCount && rowIndex < rowCount; rowIndex++) {
+if (!equalsEntry(codes[rowIndex], data, starts[rowIndex], lengths[rowIndex])) {codes[rowIndex] = internValue(data, starts[rowIndex], lengths[rowIndex]);}
+}
+}
+
+private void addEntries(BytesVector strings, int count) {
+int[] rows = newRows;
+long byteCount = 0;
+for (int index = 0; index < count; index++) {byteCount += strings.lengths()[rows[index]];}
+int firstCode = getSize();
+int position = getDataSize();
+BytesVector target = entries.extendBytes(count, byteCount);
+for (int index = 0; index < count; index++) {
+int length = strings.lengths()[rows[index]];
+ByteArrays.copyPadded(strings.data(), strings.starts()[rows[index]], target.data(), position, length);
+target.starts()[firstCode + index] = position;
+target.lengths()[firstCode + index] = length;
+position += length;
+}
+values = target;
+}
 
     /** Makes room for the expected strings, if they are like those of {@code sample}. Doubling would allocate thrice that. */
     private void presizeEntries(BytesVector sample, int rowCount) {
@@ -113,14 +148,6 @@ public final class StringInterner {
         values = (BytesVector) entries.toVector();
     }
 
-    /** Loads the likely entry of each hash in a loop without branches, in which the cache misses overlap. */
-    private void prefetchEntries(int[] hashes, int count) {
-        long bits = 0;
-        for (int index = 0; index < count; index++) {
-            bits |= descriptors[(int) slots[hashes[index] & (slots.length - 1)]];
-        }
-        prefetchedBits = bits;
-    }
 
     /** Hashes each entry of an input dictionary at most once, so that a row costs one array lookup. */
     @SuppressWarnings("ReferenceEquality")
@@ -153,66 +180,22 @@ public final class StringInterner {
         }
     }
 
-    public int internValue(byte[] data, int start, int length) {
-        return findOrAddEntry((int) KeyHashes.hashBytes(data, start, length), data, start, length);
-    }
+public int internValue(byte[] data, int start, int length) {
+int hash = (int) KeyHashes.hashBytes(data, start, length);
+int slotIndex = hash & (slots.length - 1);
+for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
+if ((int) (slot >>> Integer.SIZE) == hash && equalsEntry((int) slot - 1, data, start, length)) {return (int) slot - 1;}
+slotIndex = (slotIndex + 1) & (slots.length - 1);
+}
+int arrayVersion = entries.getArrayVersion();
+entries.appendBytes(data, start, length);
+if (entries.getArrayVersion() != arrayVersion) {values = (BytesVector) entries.toVector();}
+slots[slotIndex] = (long) hash << Integer.SIZE | getSize();
+if (getSize() * 2 >= slots.length) {slots = HashSlots.growSlots(slots);}
+return getSize() - 1;
+}
 
-    private int findOrAddEntry(int hash, byte[] data, int start, int length) {
-        boolean isShort = length < Long.BYTES;
-        long inlineValue = isShort ? ByteArrays.getPartialLong(data, start, length) | (long) (length | 0x80) << 56 : 0;
-        int slotIndex = hash & (slots.length - 1);
-        for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
-            if ((int) (slot >>> Integer.SIZE) == hash) {
-                long descriptor = descriptors[(int) slot];
-                if (isShort ? descriptor == inlineValue : equalsLongEntry(descriptor, data, start, length)) {
-                    return (int) slot - 1;
-                }
-            }
-            slotIndex = (slotIndex + 1) & (slots.length - 1);
-        }
-        return addEntry(
-                slotIndex,
-                hash,
-                isShort ? inlineValue : (long) length << Integer.SIZE | getDataSize(),
-                data,
-                start,
-                length);
-    }
-
-    private boolean equalsLongEntry(long descriptor, byte[] data, int start, int length) {
-        int entryStart = (int) descriptor;
-        return (int) (descriptor >> Integer.SIZE) == length
-                && Arrays.equals(values.data(), entryStart, entryStart + length, data, start, start + length);
-    }
-
-    private int addEntry(int slotIndex, int hash, long descriptor, byte[] data, int start, int length) {
-        int arrayVersion = entries.getArrayVersion();
-        entries.appendBytes(data, start, length);
-        if (entries.getArrayVersion() != arrayVersion) {
-            values = (BytesVector) entries.toVector();
-        }
-        int size = getSize();
-        slots[slotIndex] = (long) hash << Integer.SIZE | size;
-        descriptors[size] = descriptor;
-        if (size * 2 >= slots.length) {
-            slots = growSlots(slots);
-            descriptors = Arrays.copyOf(descriptors, slots.length / 2 + 1);
-        }
-        return size - 1;
-    }
-
-    /** Doubles a linear-probing table whose non-zero slots hold their hash in the upper 32 bits. */
-    public static long[] growSlots(long[] slots) {
-        long[] grown = new long[slots.length * 2];
-        for (long slot : slots) {
-            if (slot != 0) {
-                int slotIndex = (int) (slot >>> Integer.SIZE) & (grown.length - 1);
-                while (grown[slotIndex] != 0) {
-                    slotIndex = (slotIndex + 1) & (grown.length - 1);
-                }
-                grown[slotIndex] = slot;
-            }
-        }
-        return grown;
-    }
+private boolean equalsEntry(int code, byte[] data, int start, int length) {
+return values.lengths()[code] == length && ByteArrays.areEqual(values.data(), values.starts()[code], data, start, length);
+}
 }

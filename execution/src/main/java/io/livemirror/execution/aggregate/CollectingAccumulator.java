@@ -20,10 +20,10 @@ final class CollectingAccumulator implements Accumulator {
     private final DataType resultType;
     private final Function<Batch, @Nullable Object> resultFunction;
     private final BatchBuilder rows;
-    /** The rows of each group form a list from its last row. */
-    private int[] previousRows = {};
-
-    private int[] lastRows = {};
+private int[] rowGroupIds = {};
+/** The rows in group order, and the end of each group among them. They are computed for the first result. */
+private int[] groupedRows = {};
+private int[] groupEnds = {};
     private int[] rowCounts = {};
 
     /** {@code resultFunction} receives the rows of a group that has any, sorted by {@code sortKeys}. */
@@ -41,19 +41,17 @@ final class CollectingAccumulator implements Accumulator {
 
     @Override
     public void ensureCapacity(int groupCount) {
-        lastRows = GroupArrays.ensureLength(lastRows, groupCount);
         rowCounts = GroupArrays.ensureLength(rowCounts, groupCount);
     }
 
     @Override
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         int firstRow = rows.getRowCount();
-        previousRows = GroupArrays.ensureLength(previousRows, (long) firstRow + rowCount);
+        rowGroupIds = GroupArrays.ensureLength(rowGroupIds, (long) firstRow + rowCount);
         rows.appendAll(new Batch(arguments, rowCount));
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int groupId = groupIds[rowIndex];
-            previousRows[firstRow + rowIndex] = lastRows[groupId];
-            lastRows[groupId] = firstRow + rowIndex;
+rowGroupIds[firstRow + rowIndex] = groupId;
             rowCounts[groupId]++;
         }
     }
@@ -76,12 +74,8 @@ final class CollectingAccumulator implements Accumulator {
     }
 
     private int[] listRows(int groupId, Batch allRows) {
-        int[] rowIndexes = new int[rowCounts[groupId]];
-        int rowIndex = lastRows[groupId];
-        for (int index = rowIndexes.length - 1; index >= 0; index--) {
-            rowIndexes[index] = rowIndex;
-            rowIndex = previousRows[rowIndex];
-        }
+if (groupedRows.length != allRows.rowCount() || groupEnds.length != rowCounts.length) {groupRows(allRows.rowCount());}
+int[] rowIndexes = Arrays.copyOfRange(groupedRows, groupEnds[groupId] - rowCounts[groupId], groupEnds[groupId]);
         // The sort boxes the indexes.
         ThreadBudget.reserveForVector((long) Integer.BYTES * rowIndexes.length, sortKeys.isEmpty() ? 1 : 10);
         return sortKeys.isEmpty()
@@ -92,6 +86,13 @@ final class CollectingAccumulator implements Accumulator {
                         .mapToInt(Integer::intValue)
                         .toArray();
     }
+
+private void groupRows(int rowCount) {
+groupedRows = new int[rowCount];
+groupEnds = new int[rowCounts.length];
+for (int groupId = 1; groupId < groupEnds.length; groupId++) {groupEnds[groupId] = groupEnds[groupId - 1] + rowCounts[groupId - 1];}
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {groupedRows[groupEnds[rowGroupIds[rowIndex]]++] = rowIndex;}
+}
 
     private int compareRows(Batch allRows, int left, int right) {
         ThreadBudget.checkCancellation();
@@ -112,6 +113,6 @@ final class CollectingAccumulator implements Accumulator {
     @Override
     public long getRetainedBytes() {
         // Computing a result copies the rows of a group once more.
-        return 2 * rows.getRetainedBytes() + (previousRows.length + 2L * lastRows.length) * Integer.BYTES;
+        return 2 * rows.getRetainedBytes() + (2L * rowGroupIds.length + 2L * rowCounts.length) * Integer.BYTES;
     }
 }

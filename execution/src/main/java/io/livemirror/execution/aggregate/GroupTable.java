@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.encoding.HashSlots;
 import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.encoding.StringInterner;
@@ -40,9 +41,6 @@ final class GroupTable {
         int[][] codes = {};
         long[] hashes = {};
         int[] newRows = {};
-        /** Keeps the compiler from removing the loads that only fill the cache. */
-        @SuppressWarnings("UnusedVariable")
-        long prefetchedBits;
 
         void reserve(int columnCount, int rowCount) {
             if (codes.length < columnCount || hashes.length < rowCount) {
@@ -241,7 +239,7 @@ final class GroupTable {
         int slotCount = GroupArrays.computeLength(0, Long.highestOneBit(2L * capacity - 1) << 1);
         if (hashSlots.length > 0) {
             while (hashSlots.length < slotCount) {
-                hashSlots = StringInterner.growSlots(hashSlots);
+                hashSlots = HashSlots.growSlots(hashSlots);
             }
             return;
         }
@@ -273,16 +271,7 @@ final class GroupTable {
                 hashes[rowIndex] = combineHash(hashes[rowIndex], input.getKey(rowIndex), input.isNull(rowIndex));
             }
         }
-        long[] slots = hashSlots;
-        int mask = slots.length - 1;
-        if (slots.length >= StringInterner.MIN_PREFETCH_SLOT_COUNT) {
-            long bits = 0;
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                bits |= slots[(int) hashes[rowIndex] & mask];
-            }
-            workspace.prefetchedBits |= bits;
-        }
-        addGroups(inputs, workspace.newRows, assignByHashAlone(hashes, rowCount, groupIds, workspace.newRows));
+        addGroups(inputs, workspace.newRows, HashSlots.assignByHash(hashSlots, groupCount, hashes, rowCount, groupIds, workspace.newRows));
         for (int index = 0; index < columns.length; index++) {
             if (!columns[index].matchesGroups(groupIds, inputs[index], rowCount)) {
                 assignByKey(inputs, hashes, rowCount, groupIds);
@@ -291,30 +280,6 @@ final class GroupTable {
         }
     }
 
-    /** Assumes that equal hashes have equal keys, so that keys are compared a column at a time. Returns the number of new groups. */
-    private int assignByHashAlone(long[] hashes, int rowCount, int[] groupIds, int[] newRows) {
-        long[] slots = hashSlots;
-        int mask = slots.length - 1;
-        int firstGroupId = groupCount;
-        int newCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long tag = hashes[rowIndex] << Integer.SIZE;
-            int slotIndex = (int) hashes[rowIndex] & mask;
-            long slot = slots[slotIndex];
-            // The product is 0 for an empty slot and for one with this hash, so both take the same branch.
-            while (((slot ^ tag) >>> Integer.SIZE) * (int) slot != 0) {
-                slotIndex = (slotIndex + 1) & mask;
-                slot = slots[slotIndex];
-            }
-            int newMask = ((int) slot - 1) >> (Integer.SIZE - 1);
-            newRows[newCount] = rowIndex;
-            newCount -= newMask;
-            int groupNumber = (int) slot | ((firstGroupId + newCount) & newMask);
-            slots[slotIndex] = tag | groupNumber;
-            groupIds[rowIndex] = groupNumber - 1;
-        }
-        return newCount;
-    }
 
     /** Repeats the lookup of a batch in which different keys have the same hash. */
     private void assignByKey(Input[] inputs, long[] hashes, int rowCount, int[] groupIds) {

@@ -1,5 +1,8 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.encoding.Dictionary;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.NumericVectors;
@@ -28,6 +31,8 @@ final class KeyColumn {
     /** The number of strings that the interner held before it was last cleared. */
     private int expectedStringCount;
 
+/** A copy of the few strings of a column, which outlives them. */
+private volatile @Nullable Dictionary dictionary;
     private long[] groupKeys = {};
     private boolean @Nullable [] groupNulls;
 
@@ -66,6 +71,7 @@ final class KeyColumn {
 
     void clear() {
         groupNulls = null;
+dictionary = null;
         if (interner != null) {
             expectedStringCount = interner.getSize();
             interner.clear();
@@ -83,13 +89,7 @@ final class KeyColumn {
                     StringInterner.NULL_CODE,
                     interner == null ? 0 : Math.max(expectedStringCount, interner.getSize()) - 1L);
         }
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            minimum = Math.min(minimum, longs[rowIndex]);
-            maximum = Math.max(maximum, longs[rowIndex]);
-        }
-        return new KeyRange(minimum, maximum);
+return KeyRange.ofKeys(longs, rowCount);
     }
 
     /** Returns bounds of the non-null keys of all groups. */
@@ -158,21 +158,26 @@ final class KeyColumn {
             boolean[] nulls = groupNulls == null ? null : Arrays.copyOfRange(groupNulls, firstGroupId, end);
             return new LongVector(Arrays.copyOfRange(groupKeys, firstGroupId, end), nulls, type.scale());
         }
-        BytesVector strings = interner.getValues();
-        int[] starts = new int[count];
-        int[] lengths = new int[count];
-        boolean[] nulls = null;
-        for (int index = 0; index < count; index++) {
-            int code = (int) groupKeys[firstGroupId + index];
-            if (code == StringInterner.NULL_CODE) {
-                nulls = nulls == null ? new boolean[count] : nulls;
-                nulls[index] = true;
-            } else {
-                starts[index] = strings.starts()[code];
-                lengths[index] = strings.lengths()[code];
-            }
-        }
-        return new BytesVector(strings.data(), starts, lengths, nulls);
+if (interner.getSize() == 0) {return Vectors.createNulls(type, count);}
+int[] codes = new int[count];
+boolean[] nulls = null;
+for (int index = 0; index < count; index++) {
+int code = (int) groupKeys[firstGroupId + index];
+if (code == StringInterner.NULL_CODE) {
+nulls = nulls == null ? new boolean[count] : nulls;
+nulls[index] = true;
+} else {codes[index] = code;}
+}
+DictionaryVector strings = new DictionaryVector(codes, nulls, interner.getValues(), interner.getSize());
+if (end < Batch.TARGET_ROW_COUNT || !strings.hasSmallDictionary()) {return strings.flatten(count);}
+Dictionary copy = dictionary;
+if (copy == null || copy.size() != interner.getSize()) {
+VectorBuilder entries = new VectorBuilder(type);
+entries.appendAll(interner.getValues(), interner.getSize());
+copy = new Dictionary((BytesVector) entries.build(), interner.getSize());
+dictionary = copy;
+}
+return new DictionaryVector(codes, nulls, copy.values(), copy.size());
     }
 
     long getRetainedBytes() {

@@ -2,7 +2,7 @@ package io.livemirror.execution.exchange;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.vector.TransferBuffer;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.KeyColumns;
@@ -111,7 +111,7 @@ public record ExchangeOperator(
         private final int nodeCount = peers.getNodeCount();
         private final int localIndex = peers.getLocalIndex();
         private final RowRouter router = new RowRouter(keys, nodeCount);
-        private final BatchBuilder[] buffers = new BatchBuilder[nodeCount];
+        private final TransferBuffer[] buffers = new TransferBuffer[nodeCount];
         private final int[] offsets = new int[nodeCount + 1];
         private int[] nodeIndexes = new int[0];
         private int[] rows = new int[0];
@@ -120,7 +120,7 @@ public record ExchangeOperator(
             this.owners = owners;
             this.stream = stream;
             this.output = output;
-            Arrays.setAll(buffers, _ -> new BatchBuilder(types));
+            Arrays.setAll(buffers, _ -> new TransferBuffer(types));
         }
 
         @Override
@@ -154,11 +154,11 @@ public record ExchangeOperator(
             sortRowsByNode(batch.rowCount());
             int start = 0;
             for (int node = 0; node < nodeCount; start = offsets[node++]) {
-                BatchBuilder buffer = buffers[node];
+                TransferBuffer buffer = buffers[node];
                 buffer.appendSelected(batch, rows, start, offsets[node] - start);
                 if (buffer.getRetainedBytes() >= 2 * SplittingSink.TARGET_BATCH_BYTES / nodeCount) {
                     flushBuffer(node);
-                    buffers[node] = new BatchBuilder(types);
+                    buffers[node] = new TransferBuffer(types);
                 } else if (buffer.getRowCount() >= (node == localIndex ? Batch.TARGET_ROW_COUNT / 2 : SENT_ROW_COUNT)) {
                     flushBuffer(node);
                 }
@@ -180,7 +180,7 @@ public record ExchangeOperator(
         }
 
         private void flushBuffer(int node) {
-            BatchBuilder buffer = buffers[node];
+            TransferBuffer buffer = buffers[node];
             if (buffer.getRowCount() == 0) {
                 return;
             }

@@ -11,7 +11,6 @@ final class RowRouter {
 
     private final KeyColumns keys;
     private final int nodeCount;
-    private long[] hashes = new long[0];
 
     RowRouter(KeyColumns keys, int nodeCount) {
         this.keys = keys;
@@ -21,10 +20,7 @@ final class RowRouter {
     /** Replaces each {@link SharedKeys#NO_OWNER} in {@code nodeIndexes} with the node of the row's hash. */
     void routeByHash(Batch batch, int[] nodeIndexes) {
         int rowCount = batch.rowCount();
-        if (hashes.length < rowCount) {
-            hashes = new long[rowCount];
-        }
-        KeyHashes.hashRows(keys.computeKeys(batch), rowCount, hashes);
+long[] hashes = keys.computeHashes(batch);
         for (int row = 0; row < rowCount; row++) {
             if (nodeIndexes[row] == SharedKeys.NO_OWNER) {
                 nodeIndexes[row] = (int) ((((hashes[row] * MULTIPLIER) >>> 32) * nodeCount) >>> 32);

@@ -51,8 +51,7 @@ final class GroupLimit {
             @Override
             public void accept(Batch batch) {
                 if (++batchCount % SAMPLING_INTERVAL == 0 && sampledRowCount.get() < MAX_SAMPLE_RATIO * maxGroupCount) {
-                    long[] hashes = new long[batch.rowCount()];
-                    KeyHashes.hashRows(keys.computeKeys(batch), hashes.length, hashes);
+                    long[] hashes = keys.computeHashes(batch);
                     sampledRowCount.addAndGet(hashes.length);
                     checkGroupCount(addHashes(hashes));
                 }

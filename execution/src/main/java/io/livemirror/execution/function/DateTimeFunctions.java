@@ -129,7 +129,8 @@ final class DateTimeFunctions {
         LongUnaryOperator function = unit.compareTo(TimeUnit.DAY) < 0
                 ? value -> truncateTimestamp(value, unit, zone)
                 : cacheByLocalDate(unit, zone);
-        return (arguments, rowCount) -> RowKernels.mapLongs((LongVector) arguments[1], rowCount, function, 0);
+        long unitMicros = unit.compareTo(TimeUnit.DAY) < 0 ? unit.getMicros() : DateTimes.MICROS_PER_DAY;
+return (arguments, rowCount) -> TimeBuckets.mapTimestamps((LongVector) arguments[1], rowCount, zone, unitMicros, function);
     }
 
     /** The most common truncation has its own loop, in which the divisor is a constant. */
@@ -230,19 +231,17 @@ final class DateTimeFunctions {
     private static Kernel createTimeZoneKernel(Call call, EvaluationContext context) {
         boolean toUtc = call.type().kind() == TypeKind.TIMESTAMPTZ;
         LastValueCache<Object, ZoneId> zones = new LastValueCache<>(DateTimeFunctions::resolveZone);
-        return RowKernels.fromRowFunction(
-                        row -> {
-                            long value = row.getLong(1);
-                            if (DateTimes.isInfinite(value)) {
-                                return value;
-                            }
-                            ZoneId zone = zones.computeValue(row.getValue(0));
-                            return toUtc
-                                    ? TimeZones.toUtc(value, zone)
-                                    : DateTimes.checkTimestamp(TimeZones.toLocal(value, zone));
-                        },
-                        true)
-                .createKernel(call, context);
+Object constantZone = RowKernels.findConstant(call, 0);
+if (constantZone != null) {
+return (arguments, rowCount) -> RowKernels.mapLongs((LongVector) arguments[1], rowCount, value -> convertZone(value, zones, constantZone, toUtc), 0);
+}
+return RowKernels.fromRowFunction(row -> convertZone(row.getLong(1), zones, row.getValue(0), toUtc), true).createKernel(call, context);
+}
+
+private static long convertZone(long value, LastValueCache<Object, ZoneId> zones, Object zoneName, boolean toUtc) {
+if (DateTimes.isInfinite(value)) {return value;}
+ZoneId zone = zones.computeValue(zoneName);
+return toUtc ? TimeZones.toUtc(value, zone) : DateTimes.checkTimestamp(TimeZones.toLocal(value, zone));
     }
 
     private static ZoneId resolveZone(Object zone) {

@@ -1,5 +1,6 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
@@ -204,20 +205,13 @@ final class TextFunctions {
             }
         }
         Values.checkByteCount(byteCount);
-        byte[] data = new byte[(int) byteCount];
-        for (BytesVector input : inputs) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (nulls == null || !nulls[rowIndex]) {
-                    System.arraycopy(
-                            input.data(),
-                            input.starts()[rowIndex],
-                            data,
-                            starts[rowIndex] + lengths[rowIndex],
-                            input.lengths()[rowIndex]);
-                    lengths[rowIndex] += input.lengths()[rowIndex];
-                }
-            }
-        }
+        byte[] data = new byte[(int) byteCount + ByteArrays.COPY_PADDING];
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+for (int index = 0; index < inputs.length && (nulls == null || !nulls[rowIndex]); index++) {
+BytesVector input = inputs[index];
+ByteArrays.copyPadded(input.data(), input.starts()[rowIndex], data, starts[rowIndex] + lengths[rowIndex], input.lengths()[rowIndex]);
+lengths[rowIndex] += input.lengths()[rowIndex];
+}}
         return new BytesVector(data, starts, lengths, nulls);
     }
 

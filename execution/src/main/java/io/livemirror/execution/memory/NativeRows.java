@@ -1,5 +1,7 @@
 package io.livemirror.execution.memory;
 
+import io.livemirror.core.encoding.Dictionary;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.thread.ThreadBudget;
@@ -38,7 +40,7 @@ public final class NativeRows {
             boolean hasNulls,
             long valuesOffset,
             long nullsOffset,
-            long dataOffset) {}
+            long dataOffset, @Nullable Dictionary dictionary) {}
 
     private NativeRows(Column[] columns, long address, long byteCount) {
         this.columns = columns;
@@ -46,7 +48,7 @@ public final class NativeRows {
         this.byteCount = byteCount;
     }
 
-    /** Copies a batch from a {@link BatchBuilder} in the order of a {@code permutation}, or returns null if memory is short. */
+    /** Copies a batch from a {@link BatchBuilder} or a {@link TransferBuffer} in the order of a {@code permutation}, or returns null if memory is short. */
     public static @Nullable NativeRows tryCopyRows(Batch rows, int[] permutation, NativeBuffer buffer) {
         int rowCount = rows.rowCount();
         Column[] columns = new Column[rows.columns().length];
@@ -79,7 +81,8 @@ public final class NativeRows {
         ColumnVector[] vectors = new ColumnVector[columns.length];
         for (int index = 0; index < vectors.length; index++) {
             boolean[] nulls = readNulls(slices, index, rowCount);
-            vectors[index] = columns[index].scale == NO_SCALE
+Dictionary dictionary = columns[index].dictionary;
+            vectors[index] = dictionary != null ? new DictionaryVector(readCodes(slices, index, rowCount), nulls, dictionary.values(), dictionary.size()) : columns[index].scale == NO_SCALE
                     ? readStrings(slices, index, rowCount, nulls)
                     : new LongVector(readLongs(slices, index, rowCount), nulls, columns[index].scale);
         }
@@ -94,10 +97,10 @@ public final class NativeRows {
         return byteCount;
     }
 
-    /** Returns false if a numeric column has longs of another scale in {@code other}, or byte strings in only one of them. */
+    /** Returns whether each column has the same kind of vector, scale and dictionary in {@code other}. */
     public boolean hasSameRepresentation(NativeRows other) {
         for (int index = 0; index < columns.length; index++) {
-            if (columns[index].scale != other.columns[index].scale) {
+            if (columns[index].scale != other.columns[index].scale || !Objects.equals(columns[index].dictionary, other.columns[index].dictionary)) {
                 return false;
             }
         }
@@ -106,7 +109,8 @@ public final class NativeRows {
 
     private static Column planColumn(ColumnVector vector, int rowCount, long offset) {
         int scale = NO_SCALE;
-        int width = Integer.BYTES;
+Dictionary dictionary = vector instanceof DictionaryVector coded ? new Dictionary(coded.dictionary(), coded.dictionarySize()) : null;
+        int width = dictionary == null ? Integer.BYTES : Byte.BYTES;
         long minimum = Long.MAX_VALUE;
         if (vector instanceof LongVector longs) {
             long maximum = Long.MIN_VALUE;
@@ -123,7 +127,7 @@ public final class NativeRows {
         boolean hasNulls = vector.nulls() != null;
         long nullsOffset = offset + (rowCount + 1L) * width;
         return new Column(
-                scale, width, minimum, hasNulls, offset, nullsOffset, nullsOffset + (hasNulls ? rowCount : 0));
+                scale, width, minimum, hasNulls, offset, nullsOffset, nullsOffset + (hasNulls ? rowCount : 0), dictionary);
     }
 
     private void writeColumn(Column column, ColumnVector vector, int[] permutation, int rowCount) {
@@ -134,10 +138,16 @@ public final class NativeRows {
         }
         if (vector instanceof LongVector longs) {
             writeLongs(column, longs.values(), permutation, rowCount);
+} else if (vector instanceof DictionaryVector coded) {
+writeCodes(address + column.valuesOffset, coded.codes(), permutation, rowCount);
         } else {
             writeStrings(column, (BytesVector) vector, permutation, rowCount);
         }
     }
+
+private static void writeCodes(long target, int[] codes, int[] permutation, int rowCount) {
+for (int row = 0; row < rowCount; row++) {UnsafeApi.putByte(target + row, (byte) codes[permutation[row]]);}
+}
 
     private void writeLongs(Column column, long[] values, int[] permutation, int rowCount) {
         long target = address + column.valuesOffset;
@@ -193,6 +203,18 @@ public final class NativeRows {
         }
         return nulls;
     }
+
+private static int[] readCodes(List<Slice> slices, int columnIndex, int rowCount) {
+int[] codes = new int[rowCount];
+int firstRow = 0;
+for (Slice slice : slices) {
+long source = slice.rows.getValueAddress(columnIndex, slice.start);
+int count = slice.end - slice.start;
+for (int row = 0; row < count; row++) {codes[firstRow + row] = UnsafeApi.getByte(source + row) & 0xFF;}
+firstRow += count;
+}
+return codes;
+}
 
     private static long[] readLongs(List<Slice> slices, int columnIndex, int rowCount) {
         long[] values = new long[rowCount];

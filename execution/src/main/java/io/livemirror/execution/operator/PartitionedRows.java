@@ -2,7 +2,7 @@ package io.livemirror.execution.operator;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.vector.TransferBuffer;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.NativeBuffer;
 import io.livemirror.execution.memory.NativeRows;
@@ -148,7 +148,7 @@ public final class PartitionedRows implements AutoCloseable {
         }
     }
 
-    private void addBlock(Batch rows, int[] permutation, int[] starts) {
+    private void addBlock(Batch rows, int[] permutation, int[] starts, List<Block> writerBlocks) {
         NativeBuffer buffer = tryCreateBuffer();
         NativeRows copy = buffer == null ? null : NativeRows.tryCopyRows(rows, permutation, buffer);
         if (copy == null) {
@@ -164,7 +164,7 @@ public final class PartitionedRows implements AutoCloseable {
         }
         long bytesPerRow = Math.ceilDiv(rows.measureBytes(), rows.rowCount());
         synchronized (this) {
-            blocks.add(new Block(copy, starts, bytesPerRow));
+            writerBlocks.add(new Block(copy, starts, bytesPerRow));
             for (int index = 0; index < partitions.length; index++) {
                 partitions[index].rowCount += starts[index + 1] - starts[index];
                 partitions[index].byteCount += (starts[index + 1] - starts[index]) * bytesPerRow;
@@ -197,7 +197,9 @@ public final class PartitionedRows implements AutoCloseable {
 
     /** One thread's block. */
     public final class Writer implements BatchSink {
-        private BatchBuilder builder = new BatchBuilder(types);
+        private TransferBuffer builder = new TransferBuffer(types);
+/** These share their dictionaries, so they are kept together and read in common batches. */
+private final List<Block> writerBlocks = new ArrayList<>();
         private byte[] partitionIndexes = {};
         private int[] permutation = {};
         private long byteCount;
@@ -231,7 +233,9 @@ public final class PartitionedRows implements AutoCloseable {
             if (builder.getRowCount() > 0) {
                 flushBlock();
             }
-            builder = new BatchBuilder(types);
+            builder = new TransferBuffer(types);
+synchronized (PartitionedRows.this) {blocks.addAll(writerBlocks);}
+writerBlocks.clear();
         }
 
         private void flushBlock() {
@@ -249,7 +253,7 @@ public final class PartitionedRows implements AutoCloseable {
             for (int row = 0; row < rowCount; row++) {
                 sortedRows[positions[indexes[row]]++] = row;
             }
-            addBlock(builder.build(), sortedRows, starts);
+            addBlock(builder.build(), sortedRows, starts, writerBlocks);
             permutation = sortedRows;
             builder.clear();
             byteCount = 0;

@@ -65,25 +65,12 @@ record CommonTableInliner(ColumnAllocator allocator) {
     }
 
     private LogicalNode substituteDefinition(CteScan scan, With with, LogicalNode definition, boolean needsCopy) {
-        Map<ColumnReference, ColumnReference> renamedColumns = new HashMap<>();
-        if (needsCopy) {
-            definition
-                    .listOperators()
-                    .forEach(operator -> OperatorRewriter.getDefinedColumns(operator)
-                            .forEach(column -> renamedColumns.computeIfAbsent(
-                                    column, _ -> allocator.allocateColumn(column.type()))));
-        }
+ColumnRenaming renaming = needsCopy ? ColumnRenaming.ofDefinedColumns(definition, allocator) : new ColumnRenaming(new HashMap<>());
         // The definition's outputs take the scan's ids, so that no operator separates its joins from the reader's.
         for (int index = 0; index < with.values().size(); index++) {
-            renamedColumns.put(
+            renaming.columns().put(
                     (ColumnReference) with.values().get(index), scan.columns().get(index));
         }
-        UnaryOperator<ColumnReference> renamer = column -> renamedColumns.getOrDefault(column, column);
-        OperatorRewriter rewriter = new OperatorRewriter(
-                expression -> Expressions.rewriteBottomUp(
-                        expression, each -> each instanceof ColumnReference column ? renamer.apply(column) : each),
-                renamer);
-        return definition.rewriteBottomUp(
-                each -> new LogicalNode(rewriter.rewriteOperator(each.getOperator()), each.getInputs()));
+return renaming.copyPlan(definition);
     }
 }

@@ -1,5 +1,10 @@
 package io.livemirror.sql.optimizer;
 
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import java.util.stream.Collectors;
+import io.livemirror.sql.logical.LogicalOperator;
+import java.util.stream.Collectors;import io.livemirror.sql.ast.Query.SetOperator;
+
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
@@ -21,11 +26,13 @@ import java.util.stream.IntStream;
 /**
  * Rewrites an aggregation with DISTINCT calls as two aggregations, of which the first also groups by their arguments.
  * Both can be split into partial states, so duplicates are removed beside the data. If there are several arguments,
- * each row is repeated once per argument with the others null.
+ * a table is scanned once for each, and the rows of any other input are repeated once per argument with the others null.
  */
 record DistinctAggregateRewriter(ColumnAllocator allocator) {
     /** The functions for which a null argument is the same as no row. */
     private static final Set<String> NULL_IGNORING_FUNCTIONS = Set.of("count", "sum", "avg", "min", "max");
+
+private static final int MAX_SCAN_COUNT = 8;
 
     LogicalNode rewritePlan(LogicalNode plan) {
         return plan.rewriteBottomUp(node -> node.getOperator() instanceof Aggregate aggregate && isRewritable(aggregate)
@@ -51,6 +58,7 @@ record DistinctAggregateRewriter(ColumnAllocator allocator) {
                 .map(DistinctAggregateRewriter::getFilteredArgument)
                 .distinct()
                 .toList();
+if (values.size() > 1 && values.size() <= MAX_SCAN_COUNT && isRepeatableScan(input)) {return aggregateSeparately(aggregate, values, input);}
         List<Assignment> arguments = values.stream()
                 .map(values.size() == 1 ? allocator::createKey : allocator::createAssignment)
                 .toList();
@@ -79,6 +87,33 @@ record DistinctAggregateRewriter(ColumnAllocator allocator) {
                 List.of(arguments.get(values.indexOf(getFilteredArgument(call))).column()))));
         return decomposition.buildPlan(rows, lowerKeys, aggregate.keys(), allocator);
     }
+
+private static boolean isRepeatableScan(LogicalNode input) {
+return input.listOperators().stream().allMatch(operator -> operator instanceof LogicalOperator.Scan || operator instanceof LogicalOperator.Filter || operator instanceof LogicalOperator.Compute)
+ && input.listExpressions().stream().noneMatch(ExpressionProperties::isVolatile);
+}
+
+/** Computes the calls of each DISTINCT argument, and the other calls, over their own scan, and merges each group's rows. */
+private LogicalNode aggregateSeparately(Aggregate aggregate, List<Expression> values, LogicalNode input) {
+List<ColumnReference> keyColumns = Assignment.getColumns(aggregate.keys());
+List<LogicalNode> branches = new ArrayList<>();
+List<List<Expression>> branchOutputs = new ArrayList<>();
+for (List<AggregateInvocation> calls : aggregate.calls().stream().collect(Collectors.groupingBy(call -> call.isDistinct() ? values.indexOf(getFilteredArgument(call)) : values.size())).values()) {
+LogicalNode branch = LogicalNode.of(new Aggregate(aggregate.keys(), calls), input);
+ColumnRenaming renaming = ColumnRenaming.ofDefinedColumns(branch, allocator);
+branches.add(rewritePlan(renaming.copyPlan(branch)));
+List<Expression> outputs = new ArrayList<>(keyColumns.stream().map(renaming::renameColumn).toList());
+aggregate.calls().forEach(call -> outputs.add(calls.contains(call) ? renaming.renameColumn(call.column()) : Literal.ofNull(call.column().type())));
+branchOutputs.add(outputs);
+}
+List<ColumnReference> columns = new ArrayList<>(keyColumns);
+List<AggregateInvocation> mergingCalls = new ArrayList<>();
+for (AggregateInvocation call : aggregate.calls()) {
+columns.add(allocator.allocateColumn(call.column().type()));
+mergingCalls.add(AggregateInvocation.of(call.column(), "any_value", List.of(columns.getLast())));
+}
+return LogicalNode.of(new Aggregate(keyColumns.stream().map(allocator::createKey).toList(), mergingCalls), new LogicalNode(new LogicalOperator.SetOperation(SetOperator.UNION, true, columns, branchOutputs), branches));
+}
 
     private static Expression getFilteredArgument(AggregateInvocation call) {
         Expression argument = call.arguments().getFirst();

@@ -1,0 +1,125 @@
+package io.livemirror.core.vector;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import java.util.Arrays;
+import java.util.List;
+import io.livemirror.core.encoding.StringInterner;
+import org.jspecify.annotations.Nullable;
+/**
+ * Collects rows on their way to another node or to a partition. Unlike a {@link BatchBuilder}, it keeps a column as
+ * dictionary codes while its input has few distinct strings, so that those are not copied and hashed for each row.
+ */
+public final class TransferBuffer {
+
+    private final Column[] columns;
+    private int rowCount;
+
+    public TransferBuffer(List<DataType> types) {
+        columns = types.stream().map(Column::new).toArray(Column[]::new);
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public long getRetainedBytes() {
+        long byteCount = 0;
+        for (Column column : columns) {
+            byteCount += column.values.getRetainedBytes() + (long) Integer.BYTES * column.codes.length;
+        }
+        return byteCount;
+    }
+
+    public void appendAll(Batch batch) {
+        for (int index = 0; index < columns.length; index++) {
+            columns[index].appendAll(batch.columns()[index], batch.rowCount());
+        }
+        rowCount += batch.rowCount();
+    }
+
+    /** Appends the rows of {@code batch} at {@code count} of {@code rowIndexes}, starting at {@code offset}. */
+    public void appendSelected(Batch batch, int[] rowIndexes, int offset, int count) {
+        for (int index = 0; index < columns.length; index++) {
+            ColumnVector vector = batch.columns()[index];
+            if (vector instanceof LongVector) {
+                columns[index].values.appendSelected(vector, rowIndexes, offset, count);
+            } else {
+                columns[index].appendAll(vector.select(Arrays.copyOfRange(rowIndexes, offset, offset + count), count), count);
+            }
+        }
+        rowCount += count;
+    }
+
+    /** Returns the rows appended so far, which stay valid until {@link #clear}. */
+    public Batch build() {
+        return new Batch(Arrays.stream(columns).map(Column::build).toArray(ColumnVector[]::new), rowCount);
+    }
+
+    public void clear() {
+        for (Column column : columns) {
+            column.values.clear();
+            column.codeCount = 0;
+            column.nulls = null;
+        }
+        rowCount = 0;
+    }
+
+    /** Its rows are either all in {@link #codes} or all in {@link #values}. */
+    private static final class Column {
+        private final boolean isNumeric;
+        private final VectorBuilder values;
+        private @Nullable StringInterner interner;
+        private int[] codes = {};
+        private boolean @Nullable [] nulls;
+        private int codeCount;
+
+        Column(DataType type) {
+            isNumeric = type.kind() == TypeKind.NUMERIC;
+            values = new VectorBuilder(type);
+        }
+
+        void appendAll(ColumnVector vector, int count) {
+            if (count == 0) {
+                return;
+            }
+            if (vector instanceof DictionaryVector coded
+                    && !isNumeric
+                    && values.getRowCount() == 0
+                    && coded.hasSmallDictionary()
+                    && (interner == null || interner.getSize() <= DictionaryVector.MAX_SMALL_SIZE) && tryAppendCodes(coded, count)) {
+                return;
+            }
+            if (codeCount > 0) {
+                values.appendAll(build(), codeCount);
+                codeCount = 0;
+            }
+            values.appendAll(vector, count);
+        }
+
+        private boolean tryAppendCodes(DictionaryVector vector, int count) {
+            interner = interner == null ? new StringInterner(0) : interner;
+            int[] translated = new int[count];
+            interner.internRows(new DictionaryVector(vector.codes(), null, vector.dictionary(), vector.dictionarySize()), count, translated);
+if (interner.getSize() > DictionaryVector.MAX_SMALL_SIZE) {return false;}
+            if (codes.length < codeCount + count) {
+                codes = Arrays.copyOf(codes, 2 * codeCount + count);
+                nulls = nulls == null ? null : Arrays.copyOf(nulls, codes.length);
+            }
+            System.arraycopy(translated, 0, codes, codeCount, count);
+            boolean[] addedNulls = vector.nulls();
+            if (addedNulls != null) {
+                nulls = nulls == null ? new boolean[codes.length] : nulls;
+                System.arraycopy(addedNulls, 0, nulls, codeCount, count);
+            }
+codeCount += count;
+return true;
+        }
+
+        ColumnVector build() {
+            return codeCount == 0 || interner == null
+                    ? values.build()
+                    : new DictionaryVector(codes, nulls, interner.getDictionary().values(), interner.getSize());
+        }
+    }
+}
