@@ -1,8 +1,8 @@
 package io.livemirror.core.encoding;
 
-import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /** Little-endian access to byte arrays, and a hash of short byte strings. */
 public final class ByteArrays {
@@ -60,15 +60,31 @@ public final class ByteArrays {
         return word;
     }
 
-/** Compares two ranges of one length. Up to 16 bytes take no branch that depends on it. */
-public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
-if (length > 2 * Long.BYTES || leftStart > left.length - 2 * Long.BYTES || rightStart > right.length - 2 * Long.BYTES) {
-return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
-}
-int firstEqualBits = Long.numberOfTrailingZeros(getLong(left, leftStart) ^ getLong(right, rightStart));
-int secondEqualBits = Long.numberOfTrailingZeros(getLong(left, leftStart + Long.BYTES) ^ getLong(right, rightStart + Long.BYTES));
-return firstEqualBits + firstEqualBits / Long.SIZE * secondEqualBits >= length * Byte.SIZE;
-}
+    /** Compares two ranges of one length. Up to 16 bytes take no branch that depends on it. */
+    public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+        if (length > 2 * Long.BYTES
+                || leftStart > left.length - 2 * Long.BYTES
+                || rightStart > right.length - 2 * Long.BYTES) {
+            return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+        }
+        int firstEqualBits = Long.numberOfTrailingZeros(getLong(left, leftStart) ^ getLong(right, rightStart));
+        int secondEqualBits = Long.numberOfTrailingZeros(
+                getLong(left, leftStart + Long.BYTES) ^ getLong(right, rightStart + Long.BYTES));
+        return firstEqualBits + firstEqualBits / Long.SIZE * secondEqualBits >= length * Byte.SIZE;
+    }
+
+    /** Compares two ranges as unsigned bytes. Their first words usually decide. */
+    public static int compareRanges(
+            byte[] left, int leftStart, int leftLength, byte[] right, int rightStart, int rightLength) {
+        int order = Math.min(leftLength, rightLength) < Long.BYTES
+                ? 0
+                : Long.compareUnsigned(
+                        Long.reverseBytes(getLong(left, leftStart)), Long.reverseBytes(getLong(right, rightStart)));
+        return order != 0
+                ? order
+                : Arrays.compareUnsigned(
+                        left, leftStart, leftStart + leftLength, right, rightStart, rightStart + rightLength);
+    }
 
     /** Returns the index of the first byte that equals {@code first} or {@code second}, or {@code end}. */
     public static int findEitherByte(byte[] data, int start, int end, byte first, byte second) {

@@ -26,7 +26,8 @@ public final class HashSlots {
      * Gives each row the first entry with its hash, or a new one from {@code entryCount} on, and returns how many are new.
      * The caller adds the keys of {@code newRows}, and then checks the others, a column at a time. The table must have room.
      */
-    public static int assignByHash(long[] slots, int entryCount, long[] hashes, int rowCount, int[] entries, int[] newRows) {
+    public static int assignByHash(
+            long[] slots, int entryCount, long[] hashes, int rowCount, int[] entries, int[] newRows) {
         int mask = slots.length - 1;
         for (int rowIndex = 0; slots.length >= MIN_PREFETCH_SLOT_COUNT && rowIndex < rowCount; rowIndex++) {
             entries[rowIndex] = (int) slots[(int) hashes[rowIndex] & mask];

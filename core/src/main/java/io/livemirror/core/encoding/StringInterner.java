@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class StringInterner {
     /** The code of a null row. */
     public static final int NULL_CODE = -1;
-/** With fewer entries the table stays small, instead of having room for a whole batch of new strings. */
-private static final int MIN_BATCHED_SIZE = 1024;
+    /** With fewer entries the table stays small, instead of having room for a whole batch of new strings. */
+    private static final int MIN_BATCHED_SIZE = 1024;
 
     private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
@@ -26,8 +26,8 @@ private static final int MIN_BATCHED_SIZE = 1024;
     /** Open addressing; a slot holds 32 hash bits above a code plus one, or 0. */
     private long[] slots;
 
-private long[] hashes = {};
-private int[] newRows = {};
+    private long[] hashes = {};
+    private int[] newRows = {};
     private @Nullable BytesVector translatedDictionary;
     /** For each entry of {@link #translatedDictionary}, its code plus one, or 0 if it has not been seen. */
     private int[] translatedCodes = {};
@@ -85,59 +85,73 @@ private int[] newRows = {};
         if (getSize() == 0 && rowCount > 0 && rowCount < expectedSize) {
             presizeEntries(bytes, rowCount);
         }
-if (getSize() < MIN_BATCHED_SIZE && 2L * (getSize() + rowCount) > slots.length) {
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-codes[rowIndex] = nulls != null && nulls[rowIndex] ? NULL_CODE : internValue(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
-}
-} else if (nulls == null) { internBatch(bytes, rowCount, codes); } else {
-int[] presentRows = new int[rowCount];
-int count = 0;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-presentRows[count] = rowIndex;
-count += NullFlags.countPresent(nulls, rowIndex);
-}
-int[] presentCodes = new int[count];
-internBatch(bytes.select(presentRows, count), count, presentCodes);
-Arrays.fill(codes, 0, rowCount, NULL_CODE);
-for (int index = 0; index < count; index++) {codes[presentRows[index]] = presentCodes[index];}
-}
-}
+        if (getSize() < MIN_BATCHED_SIZE && 2L * (getSize() + rowCount) > slots.length) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                codes[rowIndex] = nulls != null && nulls[rowIndex]
+                        ? NULL_CODE
+                        : internValue(bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
+            }
+        } else if (nulls == null) {
+            internBatch(bytes, rowCount, codes);
+        } else {
+            int[] presentRows = new int[rowCount];
+            int count = 0;
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                presentRows[count] = rowIndex;
+                count += NullFlags.countPresent(nulls, rowIndex);
+            }
+            int[] presentCodes = new int[count];
+            internBatch(bytes.select(presentRows, count), count, presentCodes);
+            Arrays.fill(codes, 0, rowCount, NULL_CODE);
+            for (int index = 0; index < count; index++) {
+                codes[presentRows[index]] = presentCodes[index];
+            }
+        }
+    }
 
-/** Hashes, probes, copies and compares in separate loops, in each of which the cache misses of the rows overlap. */
-private void internBatch(BytesVector strings, int rowCount, int[] codes) {
-byte[] data = strings.data();
-int[] starts = strings.starts();
-int[] lengths = strings.lengths();
-if (hashes.length < rowCount) {
-hashes = new long[rowCount];
-newRows = new int[rowCount];
-}
-long[] rowHashes = hashes;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {rowHashes[rowIndex] = KeyHashes.hashBytes(data, starts[rowIndex], lengths[rowIndex]);}
-while (2L * (getSize() + rowCount) > slots.length) {slots = HashSlots.growSlots(slots);}
-int newCount = HashSlots.assignByHash(slots, getSize(), rowHashes, rowCount, codes, newRows);
-addEntries(strings, newCount);
-for (int rowIndex = 0; newCount < rowCount && rowIndex < rowCount; rowIndex++) {
-if (!equalsEntry(codes[rowIndex], data, starts[rowIndex], lengths[rowIndex])) {codes[rowIndex] = internValue(data, starts[rowIndex], lengths[rowIndex]);}
-}
-}
+    /** Hashes, probes, copies and compares in separate loops, in each of which the cache misses of the rows overlap. */
+    private void internBatch(BytesVector strings, int rowCount, int[] codes) {
+        byte[] data = strings.data();
+        int[] starts = strings.starts();
+        int[] lengths = strings.lengths();
+        if (hashes.length < rowCount) {
+            hashes = new long[rowCount];
+            newRows = new int[rowCount];
+        }
+        long[] rowHashes = hashes;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            rowHashes[rowIndex] = KeyHashes.hashBytes(data, starts[rowIndex], lengths[rowIndex]);
+        }
+        while (2L * (getSize() + rowCount) > slots.length) {
+            slots = HashSlots.growSlots(slots);
+        }
+        int newCount = HashSlots.assignByHash(slots, getSize(), rowHashes, rowCount, codes, newRows);
+        addEntries(strings, newCount);
+        for (int rowIndex = 0; newCount < rowCount && rowIndex < rowCount; rowIndex++) {
+            if (!equalsEntry(codes[rowIndex], data, starts[rowIndex], lengths[rowIndex])) {
+                codes[rowIndex] = internValue(data, starts[rowIndex], lengths[rowIndex]);
+            }
+        }
+    }
 
-private void addEntries(BytesVector strings, int count) {
-int[] rows = newRows;
-long byteCount = 0;
-for (int index = 0; index < count; index++) {byteCount += strings.lengths()[rows[index]];}
-int firstCode = getSize();
-int position = getDataSize();
-BytesVector target = entries.extendBytes(count, byteCount);
-for (int index = 0; index < count; index++) {
-int length = strings.lengths()[rows[index]];
-ByteArrays.copyPadded(strings.data(), strings.starts()[rows[index]], target.data(), position, length);
-target.starts()[firstCode + index] = position;
-target.lengths()[firstCode + index] = length;
-position += length;
-}
-values = target;
-}
+    private void addEntries(BytesVector strings, int count) {
+        int[] rows = newRows;
+        long byteCount = 0;
+        for (int index = 0; index < count; index++) {
+            byteCount += strings.lengths()[rows[index]];
+        }
+        int firstCode = getSize();
+        int position = getDataSize();
+        BytesVector target = entries.extendBytes(count, byteCount);
+        for (int index = 0; index < count; index++) {
+            int length = strings.lengths()[rows[index]];
+            ByteArrays.copyPadded(strings.data(), strings.starts()[rows[index]], target.data(), position, length);
+            target.starts()[firstCode + index] = position;
+            target.lengths()[firstCode + index] = length;
+            position += length;
+        }
+        values = target;
+    }
 
     /** Makes room for the expected strings, if they are like those of {@code sample}. Doubling would allocate thrice that. */
     private void presizeEntries(BytesVector sample, int rowCount) {
@@ -147,7 +161,6 @@ values = target;
         entries.reset();
         values = (BytesVector) entries.toVector();
     }
-
 
     /** Hashes each entry of an input dictionary at most once, so that a row costs one array lookup. */
     @SuppressWarnings("ReferenceEquality")
@@ -180,22 +193,29 @@ values = target;
         }
     }
 
-public int internValue(byte[] data, int start, int length) {
-int hash = (int) KeyHashes.hashBytes(data, start, length);
-int slotIndex = hash & (slots.length - 1);
-for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
-if ((int) (slot >>> Integer.SIZE) == hash && equalsEntry((int) slot - 1, data, start, length)) {return (int) slot - 1;}
-slotIndex = (slotIndex + 1) & (slots.length - 1);
-}
-int arrayVersion = entries.getArrayVersion();
-entries.appendBytes(data, start, length);
-if (entries.getArrayVersion() != arrayVersion) {values = (BytesVector) entries.toVector();}
-slots[slotIndex] = (long) hash << Integer.SIZE | getSize();
-if (getSize() * 2 >= slots.length) {slots = HashSlots.growSlots(slots);}
-return getSize() - 1;
-}
+    public int internValue(byte[] data, int start, int length) {
+        int hash = (int) KeyHashes.hashBytes(data, start, length);
+        int slotIndex = hash & (slots.length - 1);
+        for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
+            if ((int) (slot >>> Integer.SIZE) == hash && equalsEntry((int) slot - 1, data, start, length)) {
+                return (int) slot - 1;
+            }
+            slotIndex = (slotIndex + 1) & (slots.length - 1);
+        }
+        int arrayVersion = entries.getArrayVersion();
+        entries.appendBytes(data, start, length);
+        if (entries.getArrayVersion() != arrayVersion) {
+            values = (BytesVector) entries.toVector();
+        }
+        slots[slotIndex] = (long) hash << Integer.SIZE | getSize();
+        if (getSize() * 2 >= slots.length) {
+            slots = HashSlots.growSlots(slots);
+        }
+        return getSize() - 1;
+    }
 
-private boolean equalsEntry(int code, byte[] data, int start, int length) {
-return values.lengths()[code] == length && ByteArrays.areEqual(values.data(), values.starts()[code], data, start, length);
-}
+    private boolean equalsEntry(int code, byte[] data, int start, int length) {
+        return values.lengths()[code] == length
+                && ByteArrays.areEqual(values.data(), values.starts()[code], data, start, length);
+    }
 }

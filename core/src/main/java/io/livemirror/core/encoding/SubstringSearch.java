@@ -2,6 +2,7 @@ package io.livemirror.core.encoding;
 
 import io.livemirror.core.thread.ThreadBudget;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Finds a byte string. It tests a vector of positions at once for three of its bytes, and compares only those that pass. */
 public final class SubstringSearch {
@@ -11,11 +12,14 @@ public final class SubstringSearch {
     private static final byte CASE_BIT = 0x20;
 
     private final byte[] pattern;
+    private final byte[] paddedPattern;
     private final byte caseMask;
 
     /** With {@code ignoresAsciiCase}, {@code pattern} must be in lower case. */
     public SubstringSearch(byte[] pattern, boolean ignoresAsciiCase) {
         this.pattern = pattern;
+        paddedPattern =
+                pattern.length < ByteArrays.COPY_PADDING ? Arrays.copyOf(pattern, ByteArrays.COPY_PADDING) : pattern;
         caseMask = ignoresAsciiCase ? CASE_BIT : 0;
     }
 
@@ -51,6 +55,9 @@ public final class SubstringSearch {
     private boolean matchesAt(byte[] data, int start) {
         if (pattern.length >= MIN_CHECKED_LENGTH) {
             ThreadBudget.checkCancellation();
+        }
+        if (caseMask == 0) {
+            return ByteArrays.areEqual(data, start, paddedPattern, 0, pattern.length);
         }
         for (int index = 0; index < pattern.length; index++) {
             byte value = data[start + index];

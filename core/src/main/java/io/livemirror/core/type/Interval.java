@@ -64,7 +64,9 @@ public record Interval(int months, int days, long micros) implements Comparable<
     public static BytesVector allocateVector(int rowCount, boolean @Nullable [] nulls) {
         int[] starts = new int[rowCount];
         int[] lengths = new int[rowCount];
-        Arrays.setAll(starts, rowIndex -> rowIndex * BYTES);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            starts[rowIndex] = rowIndex * BYTES;
+        }
         Arrays.fill(lengths, BYTES);
         return new BytesVector(new byte[rowCount * BYTES], starts, lengths, nulls);
     }

@@ -83,7 +83,11 @@ public final class NumericVectors {
      * scale. A value with too many digits for that gets the number, from 0 to 2^32, that {@code numbering} gives its key.
      */
     public static LongVector toEqualityKeys(ColumnVector vector, int rowCount, ToIntFunction<byte[]> numbering) {
-if (vector instanceof LongVector integers && integers.scale() == 0 && areShortKeys(integers.values(), rowCount)) {return integers;}
+        if (vector instanceof LongVector integers
+                && integers.scale() == 0
+                && areShortKeys(integers.values(), rowCount)) {
+            return integers;
+        }
         long[] keys = new long[rowCount];
         BytesVector bytes = vector instanceof LongVector ? null : Vectors.toBytes(vector, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -105,11 +109,13 @@ if (vector instanceof LongVector integers && integers.scale() == 0 && areShortKe
         return new LongVector(keys, vector.nulls());
     }
 
-private static boolean areShortKeys(long[] values, int count) {
-long magnitudes = 0;
-for (int index = 0; index < count; index++) {magnitudes |= values[index] ^ (values[index] >> (Long.SIZE - 1));}
-return magnitudes < MAX_KEY_DIGITS / 2;
-}
+    private static boolean areShortKeys(long[] values, int count) {
+        long magnitudes = 0;
+        for (int index = 0; index < count; index++) {
+            magnitudes |= values[index] ^ (values[index] >> (Long.SIZE - 1));
+        }
+        return magnitudes < MAX_KEY_DIGITS / 2;
+    }
 
     private static long packKey(long unscaled, int scale) {
         long digits = unscaled;

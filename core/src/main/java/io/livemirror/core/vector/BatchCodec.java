@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCodec {
     private static final int BYTES_FLAG = 1;
     private static final int NULLS_FLAG = 2;
-private static final int NARROW_FLAG = 4;
-private static final int DICTIONARY_FLAG = 8;
-private static final int MIN_ROWS_PER_DICTIONARY_ENTRY = 8;
+    private static final int NARROW_FLAG = 4;
+    private static final int DICTIONARY_FLAG = 8;
+    private static final int MIN_ROWS_PER_DICTIONARY_ENTRY = 8;
 
     private BatchCodec() {}
 
@@ -32,14 +32,19 @@ private static final int MIN_ROWS_PER_DICTIONARY_ENTRY = 8;
         int rowCount = batch.rowCount();
         ColumnVector[] columns = batch.columns().clone();
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            if (columns[columnIndex] instanceof DictionaryVector codes && !(compresses && keepsDictionary(codes, rowCount))) {
+            if (columns[columnIndex] instanceof DictionaryVector codes
+                    && !(compresses && keepsDictionary(codes, rowCount))) {
                 columns[columnIndex] = codes.flatten(rowCount);
             }
         }
         long length = headerLength + 2L * Integer.BYTES;
-for (ColumnVector column : columns) {
-length += column instanceof DictionaryVector coded ? measureHeader(column, rowCount) + rowCount + measureColumn(coded.dictionary(), coded.dictionarySize()) : measureColumn(column, rowCount);
-}
+        for (ColumnVector column : columns) {
+            length += column instanceof DictionaryVector coded
+                    ? measureHeader(column, rowCount)
+                            + rowCount
+                            + measureColumn(coded.dictionary(), coded.dictionarySize())
+                    : measureColumn(column, rowCount);
+        }
         @Nullable NarrowLongs[] narrowForms = new NarrowLongs[columns.length];
         for (int columnIndex = 0; compresses && columnIndex < columns.length; columnIndex++) {
             NarrowLongs form = columns[columnIndex] instanceof LongVector longs
@@ -61,19 +66,25 @@ length += column instanceof DictionaryVector coded ? measureHeader(column, rowCo
         int rowCount = batch.rowCount();
         long length = 2L * Integer.BYTES;
         for (ColumnVector column : batch.columns()) {
-length += measureColumn(column, rowCount);
-}
-return length;
-}
+            length += measureColumn(column, rowCount);
+        }
+        return length;
+    }
 
-private static boolean keepsDictionary(DictionaryVector vector, int rowCount) {
-return vector.dictionarySize() <= rowCount / MIN_ROWS_PER_DICTIONARY_ENTRY && vector.hasSmallDictionary();
-}
+    private static boolean keepsDictionary(DictionaryVector vector, int rowCount) {
+        return vector.dictionarySize() <= rowCount / MIN_ROWS_PER_DICTIONARY_ENTRY && vector.hasSmallDictionary();
+    }
 
-private static long measureHeader(ColumnVector column, int rowCount) { return 1L + Integer.BYTES + (column.nulls() == null ? 0 : rowCount); }
+    private static long measureHeader(ColumnVector column, int rowCount) {
+        return 1L + Integer.BYTES + (column.nulls() == null ? 0 : rowCount);
+    }
 
-private static long measureColumn(ColumnVector column, int rowCount) {
-return measureHeader(column, rowCount) + (column instanceof LongVector ? (long) Long.BYTES * rowCount : (long) Integer.BYTES * rowCount + countDataBytes(Vectors.toBytes(column, rowCount), rowCount));
+    private static long measureColumn(ColumnVector column, int rowCount) {
+        return measureHeader(column, rowCount)
+                + (column instanceof LongVector
+                        ? (long) Long.BYTES * rowCount
+                        : (long) Integer.BYTES * rowCount
+                                + countDataBytes(Vectors.toBytes(column, rowCount), rowCount));
     }
 
     /** Decodes the batch at the position of {@code source}, which does not move. The result shares nothing with it. */
@@ -98,9 +109,10 @@ return measureHeader(column, rowCount) + (column instanceof LongVector ? (long) 
     private static void writeColumn(
             ColumnVector column, @Nullable NarrowLongs narrowForm, int rowCount, ByteBuffer buffer) {
         boolean[] nulls = column.nulls();
-        buffer.put((byte) ((column instanceof LongVector ? 0 : column instanceof BytesVector ? BYTES_FLAG : DICTIONARY_FLAG)
-                | (nulls == null ? 0 : NULLS_FLAG)
-                | (narrowForm == null ? 0 : NARROW_FLAG)));
+        buffer.put((byte)
+                ((column instanceof LongVector ? 0 : column instanceof BytesVector ? BYTES_FLAG : DICTIONARY_FLAG)
+                        | (nulls == null ? 0 : NULLS_FLAG)
+                        | (narrowForm == null ? 0 : NARROW_FLAG)));
         for (int row = 0; nulls != null && row < rowCount; row++) {
             buffer.put(nulls[row] ? (byte) 1 : (byte) 0);
         }
@@ -114,12 +126,18 @@ return measureHeader(column, rowCount) + (column instanceof LongVector ? (long) 
             buffer.position(buffer.position() + Long.BYTES * rowCount);
             return;
         }
-if (column instanceof DictionaryVector coded) {
-byte[] codes = new byte[rowCount];
-for (int row = 0; row < rowCount; row++) {codes[row] = (byte) coded.codes()[row];}
-writeColumn(coded.dictionary(), null, coded.dictionarySize(), buffer.put(codes).putInt(coded.dictionarySize()));
-return;
-}
+        if (column instanceof DictionaryVector coded) {
+            byte[] codes = new byte[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                codes[row] = (byte) coded.codes()[row];
+            }
+            writeColumn(
+                    coded.dictionary(),
+                    null,
+                    coded.dictionarySize(),
+                    buffer.put(codes).putInt(coded.dictionarySize()));
+            return;
+        }
         BytesVector bytes = (BytesVector) column;
         buffer.putInt((int) countDataBytes(bytes, rowCount));
         int[] lengths = bytes.lengths();
@@ -140,13 +158,15 @@ return;
         for (int row = 0; nulls != null && row < rowCount; row++) {
             nulls[row] = buffer.get() != 0;
         }
-if ((flags & DICTIONARY_FLAG) != 0) {
-byte[] narrowCodes = new byte[rowCount];
-int dictionarySize = buffer.get(narrowCodes).getInt();
-int[] codes = new int[rowCount];
-for (int row = 0; row < rowCount; row++) {codes[row] = narrowCodes[row] & 0xFF;}
-return new DictionaryVector(codes, nulls, (BytesVector) readColumn(buffer, dictionarySize), dictionarySize);
-}
+        if ((flags & DICTIONARY_FLAG) != 0) {
+            byte[] narrowCodes = new byte[rowCount];
+            int dictionarySize = buffer.get(narrowCodes).getInt();
+            int[] codes = new int[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                codes[row] = narrowCodes[row] & 0xFF;
+            }
+            return new DictionaryVector(codes, nulls, (BytesVector) readColumn(buffer, dictionarySize), dictionarySize);
+        }
         if ((flags & BYTES_FLAG) == 0) {
             int scale = buffer.getInt();
             long[] values = new long[rowCount];

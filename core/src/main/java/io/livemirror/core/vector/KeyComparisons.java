@@ -1,6 +1,6 @@
 package io.livemirror.core.vector;
 
-import java.util.Arrays;
+import io.livemirror.core.encoding.ByteArrays;
 
 /** Compares keys by representation: longs as signed values, and byte strings as unsigned bytes. */
 public final class KeyComparisons {
@@ -19,15 +19,13 @@ public final class KeyComparisons {
         }
         BytesVector leftBytes = (BytesVector) left;
         BytesVector rightBytes = (BytesVector) right;
-        int leftStart = leftBytes.starts()[leftRow];
-        int rightStart = rightBytes.starts()[rightRow];
-        return Arrays.compareUnsigned(
+        return ByteArrays.compareRanges(
                 leftBytes.data(),
-                leftStart,
-                leftStart + leftBytes.lengths()[leftRow],
+                leftBytes.starts()[leftRow],
+                leftBytes.lengths()[leftRow],
                 rightBytes.data(),
-                rightStart,
-                rightStart + rightBytes.lengths()[rightRow]);
+                rightBytes.starts()[rightRow],
+                rightBytes.lengths()[rightRow]);
     }
 
     /** Returns whether two rows are equal in every key column. A null equals a null. */

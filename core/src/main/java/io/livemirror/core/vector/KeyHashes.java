@@ -22,11 +22,14 @@ public final class KeyHashes {
     public static long hashBytes(byte[] data, int start, int length) {
         int end = start + length;
         long hash = length * MULTIPLIER;
-if (length <= 2 * Long.BYTES) {
-return hashLong(mixWords(hash, ByteArrays.getPartialLong(data, start, length), ByteArrays.getPartialLong(data, start + Long.BYTES, Math.max(0, length - Long.BYTES))));
-}
-// Each step reads two words. The last two may overlap earlier ones.
-int lastStart = end - 2 * Long.BYTES;
+        if (length <= 2 * Long.BYTES) {
+            return hashLong(mixWords(
+                    hash,
+                    ByteArrays.getPartialLong(data, start, length),
+                    ByteArrays.getPartialLong(data, start + Long.BYTES, Math.max(0, length - Long.BYTES))));
+        }
+        // Each step reads two words. The last two may overlap earlier ones.
+        int lastStart = end - 2 * Long.BYTES;
         for (int position = start; position < lastStart; position += 2 * Long.BYTES) {
             hash = mixWords(hash, ByteArrays.getLong(data, position), ByteArrays.getLong(data, position + Long.BYTES));
         }
@@ -55,11 +58,14 @@ int lastStart = end - 2 * Long.BYTES;
                 for (int row = startRow; row < endRow; row++) {
                     hashes[row] = hashLong(hashes[row] + (nulls != null && nulls[row] ? NULL_HASH : values[row]));
                 }
-} else if (key instanceof DictionaryVector coded && coded.dictionarySize() <= (endRow - startRow) / 2) {
-long[] entryHashes = new long[coded.dictionarySize()];
-hashRows(new ColumnVector[] {coded.dictionary()}, entryHashes.length, entryHashes);
-int[] codes = coded.codes();
-for (int row = startRow; row < endRow; row++) { hashes[row] = hashes[row] * MULTIPLIER + (nulls != null && nulls[row] ? NULL_HASH : entryHashes[codes[row]]); }
+            } else if (key instanceof DictionaryVector coded && coded.dictionarySize() <= (endRow - startRow) / 2) {
+                long[] entryHashes = new long[coded.dictionarySize()];
+                hashRows(new ColumnVector[] {coded.dictionary()}, entryHashes.length, entryHashes);
+                int[] codes = coded.codes();
+                for (int row = startRow; row < endRow; row++) {
+                    hashes[row] = hashes[row] * MULTIPLIER
+                            + (nulls != null && nulls[row] ? NULL_HASH : entryHashes[codes[row]]);
+                }
             } else {
                 BytesVector bytes = Vectors.toBytes(key, endRow);
                 for (int row = startRow; row < endRow; row++) {

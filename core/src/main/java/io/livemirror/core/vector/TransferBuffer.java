@@ -1,11 +1,12 @@
 package io.livemirror.core.vector;
 
+import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import java.util.Arrays;
 import java.util.List;
-import io.livemirror.core.encoding.StringInterner;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Collects rows on their way to another node or to a partition. Unlike a {@link BatchBuilder}, it keeps a column as
  * dictionary codes while its input has few distinct strings, so that those are not copied and hashed for each row.
@@ -45,7 +46,8 @@ public final class TransferBuffer {
             if (vector instanceof LongVector) {
                 columns[index].values.appendSelected(vector, rowIndexes, offset, count);
             } else {
-                columns[index].appendAll(vector.select(Arrays.copyOfRange(rowIndexes, offset, offset + count), count), count);
+                columns[index].appendAll(
+                        vector.select(Arrays.copyOfRange(rowIndexes, offset, offset + count), count), count);
             }
         }
         rowCount += count;
@@ -87,7 +89,8 @@ public final class TransferBuffer {
                     && !isNumeric
                     && values.getRowCount() == 0
                     && coded.hasSmallDictionary()
-                    && (interner == null || interner.getSize() <= DictionaryVector.MAX_SMALL_SIZE) && tryAppendCodes(coded, count)) {
+                    && (interner == null || interner.getSize() <= DictionaryVector.MAX_SMALL_SIZE)
+                    && tryAppendCodes(coded, count)) {
                 return;
             }
             if (codeCount > 0) {
@@ -100,8 +103,13 @@ public final class TransferBuffer {
         private boolean tryAppendCodes(DictionaryVector vector, int count) {
             interner = interner == null ? new StringInterner(0) : interner;
             int[] translated = new int[count];
-            interner.internRows(new DictionaryVector(vector.codes(), null, vector.dictionary(), vector.dictionarySize()), count, translated);
-if (interner.getSize() > DictionaryVector.MAX_SMALL_SIZE) {return false;}
+            interner.internRows(
+                    new DictionaryVector(vector.codes(), null, vector.dictionary(), vector.dictionarySize()),
+                    count,
+                    translated);
+            if (interner.getSize() > DictionaryVector.MAX_SMALL_SIZE) {
+                return false;
+            }
             if (codes.length < codeCount + count) {
                 codes = Arrays.copyOf(codes, 2 * codeCount + count);
                 nulls = nulls == null ? null : Arrays.copyOf(nulls, codes.length);
@@ -112,14 +120,15 @@ if (interner.getSize() > DictionaryVector.MAX_SMALL_SIZE) {return false;}
                 nulls = nulls == null ? new boolean[codes.length] : nulls;
                 System.arraycopy(addedNulls, 0, nulls, codeCount, count);
             }
-codeCount += count;
-return true;
+            codeCount += count;
+            return true;
         }
 
         ColumnVector build() {
             return codeCount == 0 || interner == null
                     ? values.build()
-                    : new DictionaryVector(codes, nulls, interner.getDictionary().values(), interner.getSize());
+                    : new DictionaryVector(
+                            codes, nulls, interner.getDictionary().values(), interner.getSize());
         }
     }
 }

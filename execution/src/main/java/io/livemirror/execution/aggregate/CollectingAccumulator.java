@@ -20,10 +20,11 @@ final class CollectingAccumulator implements Accumulator {
     private final DataType resultType;
     private final Function<Batch, @Nullable Object> resultFunction;
     private final BatchBuilder rows;
-private int[] rowGroupIds = {};
-/** The rows in group order, and the end of each group among them. They are computed for the first result. */
-private int[] groupedRows = {};
-private int[] groupEnds = {};
+    private int[] rowGroupIds = {};
+    /** The rows in group order, and the end of each group among them. They are computed for the first result. */
+    private int[] groupedRows = {};
+
+    private int[] groupEnds = {};
     private int[] rowCounts = {};
 
     /** {@code resultFunction} receives the rows of a group that has any, sorted by {@code sortKeys}. */
@@ -51,7 +52,7 @@ private int[] groupEnds = {};
         rows.appendAll(new Batch(arguments, rowCount));
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int groupId = groupIds[rowIndex];
-rowGroupIds[firstRow + rowIndex] = groupId;
+            rowGroupIds[firstRow + rowIndex] = groupId;
             rowCounts[groupId]++;
         }
     }
@@ -74,8 +75,10 @@ rowGroupIds[firstRow + rowIndex] = groupId;
     }
 
     private int[] listRows(int groupId, Batch allRows) {
-if (groupedRows.length != allRows.rowCount() || groupEnds.length != rowCounts.length) {groupRows(allRows.rowCount());}
-int[] rowIndexes = Arrays.copyOfRange(groupedRows, groupEnds[groupId] - rowCounts[groupId], groupEnds[groupId]);
+        if (groupedRows.length != allRows.rowCount() || groupEnds.length != rowCounts.length) {
+            groupRows(allRows.rowCount());
+        }
+        int[] rowIndexes = Arrays.copyOfRange(groupedRows, groupEnds[groupId] - rowCounts[groupId], groupEnds[groupId]);
         // The sort boxes the indexes.
         ThreadBudget.reserveForVector((long) Integer.BYTES * rowIndexes.length, sortKeys.isEmpty() ? 1 : 10);
         return sortKeys.isEmpty()
@@ -87,12 +90,16 @@ int[] rowIndexes = Arrays.copyOfRange(groupedRows, groupEnds[groupId] - rowCount
                         .toArray();
     }
 
-private void groupRows(int rowCount) {
-groupedRows = new int[rowCount];
-groupEnds = new int[rowCounts.length];
-for (int groupId = 1; groupId < groupEnds.length; groupId++) {groupEnds[groupId] = groupEnds[groupId - 1] + rowCounts[groupId - 1];}
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {groupedRows[groupEnds[rowGroupIds[rowIndex]]++] = rowIndex;}
-}
+    private void groupRows(int rowCount) {
+        groupedRows = new int[rowCount];
+        groupEnds = new int[rowCounts.length];
+        for (int groupId = 1; groupId < groupEnds.length; groupId++) {
+            groupEnds[groupId] = groupEnds[groupId - 1] + rowCounts[groupId - 1];
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            groupedRows[groupEnds[rowGroupIds[rowIndex]]++] = rowIndex;
+        }
+    }
 
     private int compareRows(Batch allRows, int left, int right) {
         ThreadBudget.checkCancellation();

@@ -1,9 +1,8 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.encoding.HashSlots;
 import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.HashSlots;
 import io.livemirror.core.encoding.NullFlags;
-import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -271,7 +270,10 @@ final class GroupTable {
                 hashes[rowIndex] = combineHash(hashes[rowIndex], input.getKey(rowIndex), input.isNull(rowIndex));
             }
         }
-        addGroups(inputs, workspace.newRows, HashSlots.assignByHash(hashSlots, groupCount, hashes, rowCount, groupIds, workspace.newRows));
+        addGroups(
+                inputs,
+                workspace.newRows,
+                HashSlots.assignByHash(hashSlots, groupCount, hashes, rowCount, groupIds, workspace.newRows));
         for (int index = 0; index < columns.length; index++) {
             if (!columns[index].matchesGroups(groupIds, inputs[index], rowCount)) {
                 assignByKey(inputs, hashes, rowCount, groupIds);
@@ -279,7 +281,6 @@ final class GroupTable {
             }
         }
     }
-
 
     /** Repeats the lookup of a batch in which different keys have the same hash. */
     private void assignByKey(Input[] inputs, long[] hashes, int rowCount, int[] groupIds) {

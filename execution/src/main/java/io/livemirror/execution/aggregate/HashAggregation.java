@@ -25,9 +25,15 @@ final class HashAggregation implements BlockingOperator {
 
     private static final int MAX_GROUP_LIMIT = 64 * INITIAL_GROUP_LIMIT;
     /** A table that removes a smaller fraction of the rows is not worth its cost, although they would cross the network. */
-    private static final double MIN_PARTIAL_REDUCTION = 0.25;
-    /** The same for a table whose output stays on this node, and for the merge of a partial step's partitions. */
+    private static final double MIN_PARTIAL_REDUCTION = 0.33;
+    /** The same for a table whose output stays on this node. */
     private static final double MIN_REDUCTION = 0.5;
+    /** A partial step merges the states of its threads once this fraction of them repeats a key. */
+    private static final double MIN_MERGE_REDUCTION = 0.75;
+    /** Keys that fit the table would, in random order, repeat at least twice as often as this among so many groups. */
+    private static final double MIN_TRIAL_REDUCTION = 0.05;
+
+    private static final int TRIAL_GROUP_COUNT = 6000;
 
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 20_000;
     /** Smaller tables are not reserved, so that they need no atomic operation and never have to spill. */
@@ -208,10 +214,13 @@ final class HashAggregation implements BlockingOperator {
             if (layout.groupColumns().isEmpty()) {
                 return;
             }
-            if (!tryReserve()) {
+            double reduction = 1 - aggregator.getGroupCount() / (double) tableRowCount;
+            bypassesTable = outputRowCount == 0
+                    && aggregator.getGroupCount() > TRIAL_GROUP_COUNT
+                    && reduction < MIN_TRIAL_REDUCTION;
+            if (bypassesTable || !tryReserve()) {
                 releaseTable();
             } else if (aggregator.getGroupCount() > groupLimit && !tryGrowLimit()) {
-                double reduction = 1 - aggregator.getGroupCount() / (double) tableRowCount;
                 bypassesTable = reduction < (writesStates ? MIN_PARTIAL_REDUCTION : MIN_REDUCTION);
                 if (bypassesTable) {
                     releaseTable();
@@ -222,14 +231,13 @@ final class HashAggregation implements BlockingOperator {
             }
         }
 
-        /** A table of all groups pays off once this thread alone has output each of them twice, on average. */
+        /** A table of all groups pays off once this thread alone has output each of them three times, on average. */
         private boolean tryGrowLimit() {
             long groupCount = sample.estimateDistinctCount();
-            boolean grows = groupCount > groupLimit / 2
-                    && groupLimit < MAX_GROUP_LIMIT
+            boolean grows = (bypassesTable || (groupCount > groupLimit / 2 && groupLimit < MAX_GROUP_LIMIT))
                     && groupCount < MAX_GROUP_LIMIT
-                    && outputRowCount > 2 * groupCount;
-            groupLimit = grows ? (int) Math.min(2 * groupCount, MAX_GROUP_LIMIT) : groupLimit;
+                    && outputRowCount > 3 * groupCount;
+            groupLimit = grows ? Math.clamp(2 * groupCount, groupLimit, MAX_GROUP_LIMIT) : groupLimit;
             return grows;
         }
 
@@ -269,7 +277,7 @@ final class HashAggregation implements BlockingOperator {
             if (earlySinks == null
                     || isFinished
                     || writer != null
-                    || sample.estimateRepeatedFraction() > MIN_REDUCTION) {
+                    || sample.estimateRepeatedFraction() > MIN_MERGE_REDUCTION) {
                 getWriter().appendRows(states, hashes);
             } else {
                 earlySink = earlySink == null ? earlySinks.get() : earlySink;

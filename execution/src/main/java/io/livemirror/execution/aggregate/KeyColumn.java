@@ -1,16 +1,16 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.vector.Batch;
 import io.livemirror.core.encoding.Dictionary;
-import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
@@ -31,8 +31,9 @@ final class KeyColumn {
     /** The number of strings that the interner held before it was last cleared. */
     private int expectedStringCount;
 
-/** A copy of the few strings of a column, which outlives them. */
-private volatile @Nullable Dictionary dictionary;
+    /** A copy of the few strings of a column, which outlives them. */
+    private volatile @Nullable Dictionary dictionary;
+
     private long[] groupKeys = {};
     private boolean @Nullable [] groupNulls;
 
@@ -71,7 +72,7 @@ private volatile @Nullable Dictionary dictionary;
 
     void clear() {
         groupNulls = null;
-dictionary = null;
+        dictionary = null;
         if (interner != null) {
             expectedStringCount = interner.getSize();
             interner.clear();
@@ -89,7 +90,7 @@ dictionary = null;
                     StringInterner.NULL_CODE,
                     interner == null ? 0 : Math.max(expectedStringCount, interner.getSize()) - 1L);
         }
-return KeyRange.ofKeys(longs, rowCount);
+        return KeyRange.ofKeys(longs, rowCount);
     }
 
     /** Returns bounds of the non-null keys of all groups. */
@@ -158,26 +159,32 @@ return KeyRange.ofKeys(longs, rowCount);
             boolean[] nulls = groupNulls == null ? null : Arrays.copyOfRange(groupNulls, firstGroupId, end);
             return new LongVector(Arrays.copyOfRange(groupKeys, firstGroupId, end), nulls, type.scale());
         }
-if (interner.getSize() == 0) {return Vectors.createNulls(type, count);}
-int[] codes = new int[count];
-boolean[] nulls = null;
-for (int index = 0; index < count; index++) {
-int code = (int) groupKeys[firstGroupId + index];
-if (code == StringInterner.NULL_CODE) {
-nulls = nulls == null ? new boolean[count] : nulls;
-nulls[index] = true;
-} else {codes[index] = code;}
-}
-DictionaryVector strings = new DictionaryVector(codes, nulls, interner.getValues(), interner.getSize());
-if (end < Batch.TARGET_ROW_COUNT || !strings.hasSmallDictionary()) {return strings.flatten(count);}
-Dictionary copy = dictionary;
-if (copy == null || copy.size() != interner.getSize()) {
-VectorBuilder entries = new VectorBuilder(type);
-entries.appendAll(interner.getValues(), interner.getSize());
-copy = new Dictionary((BytesVector) entries.build(), interner.getSize());
-dictionary = copy;
-}
-return new DictionaryVector(codes, nulls, copy.values(), copy.size());
+        if (interner.getSize() == 0) {
+            return Vectors.createNulls(type, count);
+        }
+        int[] codes = new int[count];
+        boolean[] nulls = null;
+        for (int index = 0; index < count; index++) {
+            int code = (int) groupKeys[firstGroupId + index];
+            if (code == StringInterner.NULL_CODE) {
+                nulls = nulls == null ? new boolean[count] : nulls;
+                nulls[index] = true;
+            } else {
+                codes[index] = code;
+            }
+        }
+        DictionaryVector strings = new DictionaryVector(codes, nulls, interner.getValues(), interner.getSize());
+        if (end < Batch.TARGET_ROW_COUNT || !strings.hasSmallDictionary()) {
+            return strings.flatten(count);
+        }
+        Dictionary copy = dictionary;
+        if (copy == null || copy.size() != interner.getSize()) {
+            VectorBuilder entries = new VectorBuilder(type);
+            entries.appendAll(interner.getValues(), interner.getSize());
+            copy = new Dictionary((BytesVector) entries.build(), interner.getSize());
+            dictionary = copy;
+        }
+        return new DictionaryVector(codes, nulls, copy.values(), copy.size());
     }
 
     long getRetainedBytes() {

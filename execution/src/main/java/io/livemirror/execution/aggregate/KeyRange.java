@@ -2,15 +2,15 @@ package io.livemirror.execution.aggregate;
 
 /** Inclusive bounds of a key column. It is empty if {@code minimum} is above {@code maximum}. */
 record KeyRange(long minimum, long maximum) {
-static KeyRange ofKeys(long[] keys, int count) {
-long minimum = Long.MAX_VALUE;
-long maximum = Long.MIN_VALUE;
-for (int index = 0; index < count; index++) {
-minimum = Math.min(minimum, keys[index]);
-maximum = Math.max(maximum, keys[index]);
-}
-return new KeyRange(minimum, maximum);
-}
+    static KeyRange ofKeys(long[] keys, int count) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = 0; index < count; index++) {
+            minimum = Math.min(minimum, keys[index]);
+            maximum = Math.max(maximum, keys[index]);
+        }
+        return new KeyRange(minimum, maximum);
+    }
 
     boolean contains(KeyRange other) {
         return minimum <= other.minimum && other.maximum <= maximum;

@@ -1,12 +1,13 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.type.DataType;
 import io.livemirror.core.thread.ThreadBudget;
-import io.livemirror.core.vector.Vectors;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ValueOrder;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of a vector that can hold two neighboring ranks. Each step keeps only the buckets of a histogram that contain
  * them, so a percentile sorts few rows.
@@ -51,7 +52,9 @@ record RankSelection(DataType type, LongVector values, long[] weights, int rowCo
 
     private RankSelection narrowRows(long lowRank, long highRank) {
         ThreadBudget.checkCancellation();
-        long[] keys = type.kind().isFloatingPoint() ? ((LongVector) ValueOrder.toKeyVector(type, values, rowCount)).values() : values.values();
+        long[] keys = type.kind().isFloatingPoint()
+                ? ((LongVector) ValueOrder.toKeyVector(type, values, rowCount)).values()
+                : values.values();
         KeyRange range = KeyRange.ofKeys(keys, rowCount);
         long minimum = range.minimum();
         int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(range.maximum() - minimum) - BUCKET_BITS);
@@ -76,6 +79,11 @@ record RankSelection(DataType type, LongVector values, long[] weights, int rowCo
             keptRows[count] = row;
             count += (int) (((firstBucket - 1 - bucket) & (bucket - endBucket) & -weights[row]) >>> (Long.SIZE - 1));
         }
-        return new RankSelection(type, values.select(keptRows, count), new LongVector(weights, null).select(keptRows, count).values(), count, startRank);
+        return new RankSelection(
+                type,
+                values.select(keptRows, count),
+                new LongVector(weights, null).select(keptRows, count).values(),
+                count,
+                startRank);
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.ValueOrder;
@@ -60,8 +61,8 @@ final class StringExtremumAccumulator implements Accumulator {
         return extremum == null
                 ? 1
                 : sign
-                        * Arrays.compareUnsigned(
-                                values.data(), start, start + values.lengths()[rowIndex], extremum, 0, extremum.length);
+                        * ByteArrays.compareRanges(
+                                values.data(), start, values.lengths()[rowIndex], extremum, 0, extremum.length);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.livemirror.execution.exchange;
 
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.operator.KeyColumns;
 
 /** Chooses the node of each row, from its key alone. One thread uses it. */
@@ -20,7 +19,7 @@ final class RowRouter {
     /** Replaces each {@link SharedKeys#NO_OWNER} in {@code nodeIndexes} with the node of the row's hash. */
     void routeByHash(Batch batch, int[] nodeIndexes) {
         int rowCount = batch.rowCount();
-long[] hashes = keys.computeHashes(batch);
+        long[] hashes = keys.computeHashes(batch);
         for (int row = 0; row < rowCount; row++) {
             if (nodeIndexes[row] == SharedKeys.NO_OWNER) {
                 nodeIndexes[row] = (int) ((((hashes[row] * MULTIPLIER) >>> 32) * nodeCount) >>> 32);

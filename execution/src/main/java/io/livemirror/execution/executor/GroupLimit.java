@@ -3,7 +3,6 @@ package io.livemirror.execution.executor;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.StreamingSink;

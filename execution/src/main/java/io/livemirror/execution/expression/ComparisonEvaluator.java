@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.TypeKind;
@@ -12,7 +13,6 @@ import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.function.LongArithmetic;
 import io.livemirror.execution.function.RowKernels;
-import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -133,13 +133,8 @@ final class ComparisonEvaluator implements Evaluator {
                 int rightLength = right.lengths()[rowIndex];
                 int order = testsEquality && leftLength != rightLength
                         ? 1
-                        : Arrays.compareUnsigned(
-                                left.data(),
-                                leftStart,
-                                leftStart + leftLength,
-                                right.data(),
-                                rightStart,
-                                rightStart + rightLength);
+                        : ByteArrays.compareRanges(
+                                left.data(), leftStart, leftLength, right.data(), rightStart, rightLength);
                 results[rowIndex] = resultByOrder[Integer.signum(order) + 1];
             }
         }

@@ -86,10 +86,11 @@ public final class Casts {
             return (arguments, _) -> arguments[0];
         }
         LongUnaryOperator conversion = findLongConversion(source.kind(), target, context);
-if (conversion != null && target.kind() == TypeKind.DATE) {
-ZoneId zone = DateTimeFunctions.getZone(source, context);
-return (arguments, rowCount) -> TimeBuckets.mapTimestamps((LongVector) arguments[0], rowCount, zone, DateTimes.MICROS_PER_DAY, conversion);
-}
+        if (conversion != null && target.kind() == TypeKind.DATE) {
+            ZoneId zone = DateTimeFunctions.getZone(source, context);
+            return (arguments, rowCount) -> TimeBuckets.mapTimestamps(
+                    (LongVector) arguments[0], rowCount, zone, DateTimes.MICROS_PER_DAY, conversion);
+        }
         if (conversion != null) {
             return RowKernels.fromLongFunction(conversion);
         }

@@ -1,6 +1,5 @@
 package io.livemirror.execution.function;
 
-import java.util.function.LongUnaryOperator;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
@@ -24,6 +23,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** {@code extract}, which returns numeric, and {@code date_part}, which returns double precision. */
@@ -138,15 +138,18 @@ final class DateTimeFields {
             return general;
         }
         int scale = getScale(field, kind);
-LongUnaryOperator function = value -> extractUnscaled(field, kind, value, zone);
-long unitMicros = field == Field.MINUTE ? DateTimes.MICROS_PER_MINUTE : field == Field.HOUR ? DateTimes.MICROS_PER_HOUR : DateTimes.MICROS_PER_DAY;
+        LongUnaryOperator function = value -> extractUnscaled(field, kind, value, zone);
+        long unitMicros = field == Field.MINUTE
+                ? DateTimes.MICROS_PER_MINUTE
+                : field == Field.HOUR ? DateTimes.MICROS_PER_HOUR : DateTimes.MICROS_PER_DAY;
         return (arguments, rowCount) -> {
             LongVector input = (LongVector) arguments[1];
             if (LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
                 return general.apply(arguments, rowCount);
             }
-            LongVector unscaled =
-                    kind == TypeKind.DATE || field == Field.EPOCH || field.compareTo(Field.MINUTE) < 0 ? RowKernels.mapLongs(input, rowCount, function, scale) : TimeBuckets.mapTimestamps(input, rowCount, zone, unitMicros, function);
+            LongVector unscaled = kind == TypeKind.DATE || field == Field.EPOCH || field.compareTo(Field.MINUTE) < 0
+                    ? RowKernels.mapLongs(input, rowCount, function, scale)
+                    : TimeBuckets.mapTimestamps(input, rowCount, zone, unitMicros, function);
             return isNumeric
                     ? unscaled
                     : RowKernels.mapLongs(

@@ -130,7 +130,8 @@ final class DateTimeFunctions {
                 ? value -> truncateTimestamp(value, unit, zone)
                 : cacheByLocalDate(unit, zone);
         long unitMicros = unit.compareTo(TimeUnit.DAY) < 0 ? unit.getMicros() : DateTimes.MICROS_PER_DAY;
-return (arguments, rowCount) -> TimeBuckets.mapTimestamps((LongVector) arguments[1], rowCount, zone, unitMicros, function);
+        return (arguments, rowCount) ->
+                TimeBuckets.mapTimestamps((LongVector) arguments[1], rowCount, zone, unitMicros, function);
     }
 
     /** The most common truncation has its own loop, in which the divisor is a constant. */
@@ -231,17 +232,21 @@ return (arguments, rowCount) -> TimeBuckets.mapTimestamps((LongVector) arguments
     private static Kernel createTimeZoneKernel(Call call, EvaluationContext context) {
         boolean toUtc = call.type().kind() == TypeKind.TIMESTAMPTZ;
         LastValueCache<Object, ZoneId> zones = new LastValueCache<>(DateTimeFunctions::resolveZone);
-Object constantZone = RowKernels.findConstant(call, 0);
-if (constantZone != null) {
-return (arguments, rowCount) -> RowKernels.mapLongs((LongVector) arguments[1], rowCount, value -> convertZone(value, zones, constantZone, toUtc), 0);
-}
-return RowKernels.fromRowFunction(row -> convertZone(row.getLong(1), zones, row.getValue(0), toUtc), true).createKernel(call, context);
-}
+        Object constantZone = RowKernels.findConstant(call, 0);
+        if (constantZone != null) {
+            return (arguments, rowCount) -> RowKernels.mapLongs(
+                    (LongVector) arguments[1], rowCount, value -> convertZone(value, zones, constantZone, toUtc), 0);
+        }
+        return RowKernels.fromRowFunction(row -> convertZone(row.getLong(1), zones, row.getValue(0), toUtc), true)
+                .createKernel(call, context);
+    }
 
-private static long convertZone(long value, LastValueCache<Object, ZoneId> zones, Object zoneName, boolean toUtc) {
-if (DateTimes.isInfinite(value)) {return value;}
-ZoneId zone = zones.computeValue(zoneName);
-return toUtc ? TimeZones.toUtc(value, zone) : DateTimes.checkTimestamp(TimeZones.toLocal(value, zone));
+    private static long convertZone(long value, LastValueCache<Object, ZoneId> zones, Object zoneName, boolean toUtc) {
+        if (DateTimes.isInfinite(value)) {
+            return value;
+        }
+        ZoneId zone = zones.computeValue(zoneName);
+        return toUtc ? TimeZones.toUtc(value, zone) : DateTimes.checkTimestamp(TimeZones.toLocal(value, zone));
     }
 
     private static ZoneId resolveZone(Object zone) {

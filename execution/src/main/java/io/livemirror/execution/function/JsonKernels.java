@@ -25,6 +25,7 @@ final class JsonKernels {
     private static final byte QUOTE = '"';
     private static final byte BACKSLASH = '\\';
     private static final byte OPENING_BRACE = '{';
+    private static final byte CLOSING_BRACE = '}';
 
     private JsonKernels() {}
 
@@ -166,9 +167,11 @@ final class JsonKernels {
             if (index < 0) {
                 return NULL_SLICE;
             }
-            // An unescaped quote before a letter opens a string, so this is a key; of the outer object, if no other has
-            // begun.
-            if (data[index - 1] == BACKSLASH || containsByte(data, start + 1, index, OPENING_BRACE)) {
+            // An unescaped quote before a letter opens a string, so this is a key.
+            // It belongs to the outer object unless other braces may surround it.
+            if (data[index - 1] == BACKSLASH
+                    || (containsByte(data, start + 1, index, OPENING_BRACE)
+                            && containsByte(data, index, end - 1, CLOSING_BRACE))) {
                 return findField(data, start, end, quotedKey, true);
             }
             int valueStart = index + label.getLength() + 1;

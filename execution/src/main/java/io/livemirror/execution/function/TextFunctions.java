@@ -206,12 +206,18 @@ final class TextFunctions {
         }
         Values.checkByteCount(byteCount);
         byte[] data = new byte[(int) byteCount + ByteArrays.COPY_PADDING];
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-for (int index = 0; index < inputs.length && (nulls == null || !nulls[rowIndex]); index++) {
-BytesVector input = inputs[index];
-ByteArrays.copyPadded(input.data(), input.starts()[rowIndex], data, starts[rowIndex] + lengths[rowIndex], input.lengths()[rowIndex]);
-lengths[rowIndex] += input.lengths()[rowIndex];
-}}
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            for (int index = 0; index < inputs.length && (nulls == null || !nulls[rowIndex]); index++) {
+                BytesVector input = inputs[index];
+                ByteArrays.copyPadded(
+                        input.data(),
+                        input.starts()[rowIndex],
+                        data,
+                        starts[rowIndex] + lengths[rowIndex],
+                        input.lengths()[rowIndex]);
+                lengths[rowIndex] += input.lengths()[rowIndex];
+            }
+        }
         return new BytesVector(data, starts, lengths, nulls);
     }
 

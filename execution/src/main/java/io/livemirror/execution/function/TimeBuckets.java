@@ -1,13 +1,14 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.type.DateTimes;
+import io.livemirror.core.type.TimeZones;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.LongVector;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.type.DateTimes;
-import java.time.Instant;
 import java.util.function.LongUnaryOperator;
-import io.livemirror.core.type.TimeZones;
-import io.livemirror.core.vector.LongVector;
+
 /** Evaluates a function of a timestamp once per local minute, hour or day. The rows of a batch are usually close in time. */
 final class TimeBuckets {
     private static final int MIN_ROWS_PER_BUCKET = 4;
@@ -15,7 +16,8 @@ final class TimeBuckets {
     private TimeBuckets() {}
 
     /** Applies {@code function}, whose result is constant within each local unit of {@code unitMicros} at one UTC offset. */
-    static LongVector mapTimestamps(LongVector input, int rowCount, ZoneId zone, long unitMicros, LongUnaryOperator function) {
+    static LongVector mapTimestamps(
+            LongVector input, int rowCount, ZoneId zone, long unitMicros, LongUnaryOperator function) {
         long[] values = input.values();
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
@@ -48,7 +50,8 @@ final class TimeBuckets {
     }
 
     private static boolean changesOffset(ZoneId zone, long firstMicros, long lastMicros) {
-        ZoneOffsetTransition transition = zone.getRules().nextTransition(Instant.ofEpochSecond(firstMicros / DateTimes.MICROS_PER_SECOND));
+        ZoneOffsetTransition transition =
+                zone.getRules().nextTransition(Instant.ofEpochSecond(firstMicros / DateTimes.MICROS_PER_SECOND));
         return transition != null && transition.toEpochSecond() <= lastMicros / DateTimes.MICROS_PER_SECOND;
     }
 }

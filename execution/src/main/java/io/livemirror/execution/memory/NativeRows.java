@@ -1,13 +1,13 @@
 package io.livemirror.execution.memory;
 
-import io.livemirror.core.encoding.Dictionary;
-import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.Dictionary;
 import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +40,8 @@ public final class NativeRows {
             boolean hasNulls,
             long valuesOffset,
             long nullsOffset,
-            long dataOffset, @Nullable Dictionary dictionary) {}
+            long dataOffset,
+            @Nullable Dictionary dictionary) {}
 
     private NativeRows(Column[] columns, long address, long byteCount) {
         this.columns = columns;
@@ -81,10 +82,13 @@ public final class NativeRows {
         ColumnVector[] vectors = new ColumnVector[columns.length];
         for (int index = 0; index < vectors.length; index++) {
             boolean[] nulls = readNulls(slices, index, rowCount);
-Dictionary dictionary = columns[index].dictionary;
-            vectors[index] = dictionary != null ? new DictionaryVector(readCodes(slices, index, rowCount), nulls, dictionary.values(), dictionary.size()) : columns[index].scale == NO_SCALE
-                    ? readStrings(slices, index, rowCount, nulls)
-                    : new LongVector(readLongs(slices, index, rowCount), nulls, columns[index].scale);
+            Dictionary dictionary = columns[index].dictionary;
+            vectors[index] = dictionary != null
+                    ? new DictionaryVector(
+                            readCodes(slices, index, rowCount), nulls, dictionary.values(), dictionary.size())
+                    : columns[index].scale == NO_SCALE
+                            ? readStrings(slices, index, rowCount, nulls)
+                            : new LongVector(readLongs(slices, index, rowCount), nulls, columns[index].scale);
         }
         return new Batch(vectors, rowCount);
     }
@@ -100,7 +104,8 @@ Dictionary dictionary = columns[index].dictionary;
     /** Returns whether each column has the same kind of vector, scale and dictionary in {@code other}. */
     public boolean hasSameRepresentation(NativeRows other) {
         for (int index = 0; index < columns.length; index++) {
-            if (columns[index].scale != other.columns[index].scale || !Objects.equals(columns[index].dictionary, other.columns[index].dictionary)) {
+            if (columns[index].scale != other.columns[index].scale
+                    || !Objects.equals(columns[index].dictionary, other.columns[index].dictionary)) {
                 return false;
             }
         }
@@ -109,7 +114,9 @@ Dictionary dictionary = columns[index].dictionary;
 
     private static Column planColumn(ColumnVector vector, int rowCount, long offset) {
         int scale = NO_SCALE;
-Dictionary dictionary = vector instanceof DictionaryVector coded ? new Dictionary(coded.dictionary(), coded.dictionarySize()) : null;
+        Dictionary dictionary = vector instanceof DictionaryVector coded
+                ? new Dictionary(coded.dictionary(), coded.dictionarySize())
+                : null;
         int width = dictionary == null ? Integer.BYTES : Byte.BYTES;
         long minimum = Long.MAX_VALUE;
         if (vector instanceof LongVector longs) {
@@ -127,7 +134,14 @@ Dictionary dictionary = vector instanceof DictionaryVector coded ? new Dictionar
         boolean hasNulls = vector.nulls() != null;
         long nullsOffset = offset + (rowCount + 1L) * width;
         return new Column(
-                scale, width, minimum, hasNulls, offset, nullsOffset, nullsOffset + (hasNulls ? rowCount : 0), dictionary);
+                scale,
+                width,
+                minimum,
+                hasNulls,
+                offset,
+                nullsOffset,
+                nullsOffset + (hasNulls ? rowCount : 0),
+                dictionary);
     }
 
     private void writeColumn(Column column, ColumnVector vector, int[] permutation, int rowCount) {
@@ -138,16 +152,18 @@ Dictionary dictionary = vector instanceof DictionaryVector coded ? new Dictionar
         }
         if (vector instanceof LongVector longs) {
             writeLongs(column, longs.values(), permutation, rowCount);
-} else if (vector instanceof DictionaryVector coded) {
-writeCodes(address + column.valuesOffset, coded.codes(), permutation, rowCount);
+        } else if (vector instanceof DictionaryVector coded) {
+            writeCodes(address + column.valuesOffset, coded.codes(), permutation, rowCount);
         } else {
             writeStrings(column, (BytesVector) vector, permutation, rowCount);
         }
     }
 
-private static void writeCodes(long target, int[] codes, int[] permutation, int rowCount) {
-for (int row = 0; row < rowCount; row++) {UnsafeApi.putByte(target + row, (byte) codes[permutation[row]]);}
-}
+    private static void writeCodes(long target, int[] codes, int[] permutation, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            UnsafeApi.putByte(target + row, (byte) codes[permutation[row]]);
+        }
+    }
 
     private void writeLongs(Column column, long[] values, int[] permutation, int rowCount) {
         long target = address + column.valuesOffset;
@@ -204,17 +220,19 @@ for (int row = 0; row < rowCount; row++) {UnsafeApi.putByte(target + row, (byte)
         return nulls;
     }
 
-private static int[] readCodes(List<Slice> slices, int columnIndex, int rowCount) {
-int[] codes = new int[rowCount];
-int firstRow = 0;
-for (Slice slice : slices) {
-long source = slice.rows.getValueAddress(columnIndex, slice.start);
-int count = slice.end - slice.start;
-for (int row = 0; row < count; row++) {codes[firstRow + row] = UnsafeApi.getByte(source + row) & 0xFF;}
-firstRow += count;
-}
-return codes;
-}
+    private static int[] readCodes(List<Slice> slices, int columnIndex, int rowCount) {
+        int[] codes = new int[rowCount];
+        int firstRow = 0;
+        for (Slice slice : slices) {
+            long source = slice.rows.getValueAddress(columnIndex, slice.start);
+            int count = slice.end - slice.start;
+            for (int row = 0; row < count; row++) {
+                codes[firstRow + row] = UnsafeApi.getByte(source + row) & 0xFF;
+            }
+            firstRow += count;
+        }
+        return codes;
+    }
 
     private static long[] readLongs(List<Slice> slices, int columnIndex, int rowCount) {
         long[] values = new long[rowCount];

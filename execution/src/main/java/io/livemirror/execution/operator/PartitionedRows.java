@@ -198,8 +198,9 @@ public final class PartitionedRows implements AutoCloseable {
     /** One thread's block. */
     public final class Writer implements BatchSink {
         private TransferBuffer builder = new TransferBuffer(types);
-/** These share their dictionaries, so they are kept together and read in common batches. */
-private final List<Block> writerBlocks = new ArrayList<>();
+        /** These share their dictionaries, so they are kept together and read in common batches. */
+        private final List<Block> writerBlocks = new ArrayList<>();
+
         private byte[] partitionIndexes = {};
         private int[] permutation = {};
         private long byteCount;
@@ -234,8 +235,10 @@ private final List<Block> writerBlocks = new ArrayList<>();
                 flushBlock();
             }
             builder = new TransferBuffer(types);
-synchronized (PartitionedRows.this) {blocks.addAll(writerBlocks);}
-writerBlocks.clear();
+            synchronized (PartitionedRows.this) {
+                blocks.addAll(writerBlocks);
+            }
+            writerBlocks.clear();
         }
 
         private void flushBlock() {

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -273,7 +274,13 @@ class HashAggregationTest {
             return runStep(node, input, context);
         }
         Aggregate partial = new Aggregate(node.input(), Step.PARTIAL, node.groupColumns(), node.calls());
-        List<Batch> states = copyBatches(runStep(partial, input, context), partial);
+        List<Batch> states = Collections.synchronizedList(new ArrayList<>());
+        BlockingOperator operator = Aggregations.create(
+                partial,
+                context,
+                () -> batch -> states.add(BatchBuilder.copyBatch(PlanNodes.getOutputTypes(partial), batch)));
+        context.runPipeline(MorselSource.ofBatches(input), operator::createSink);
+        states.addAll(copyBatches(operator.finishInput(), partial));
         return runStep(new Aggregate(partial, Step.FINAL, node.groupColumns(), node.calls()), states, context);
     }
 

@@ -1,12 +1,12 @@
 package io.livemirror.sql.optimizer;
 
+import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.sql.logical.ColumnAllocator;
-import java.util.HashMap;
-import java.util.Map;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.OperatorRewriter;
-import io.livemirror.execution.expression.Expression.ColumnReference;
+import java.util.HashMap;
+import java.util.Map;
 
 /** New ids for the columns of a plan, so that it can appear twice in a query. */
 record ColumnRenaming(Map<ColumnReference, ColumnReference> columns) {
@@ -27,6 +27,7 @@ record ColumnRenaming(Map<ColumnReference, ColumnReference> columns) {
                 expression -> Expressions.rewriteBottomUp(
                         expression, each -> each instanceof ColumnReference column ? renameColumn(column) : each),
                 this::renameColumn);
-        return plan.rewriteBottomUp(each -> new LogicalNode(rewriter.rewriteOperator(each.getOperator()), each.getInputs()));
+        return plan.rewriteBottomUp(
+                each -> new LogicalNode(rewriter.rewriteOperator(each.getOperator()), each.getInputs()));
     }
 }

@@ -2,7 +2,6 @@ package io.livemirror.sql.optimizer;
 
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
-import io.livemirror.execution.expression.Expressions;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator;
@@ -13,11 +12,8 @@ import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Scan;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.With;
-import io.livemirror.sql.logical.OperatorRewriter;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.UnaryOperator;
 
 /**
  * Replaces the scans of a WITH query by its definition, so that predicates reach its tables and it runs beside the
@@ -65,12 +61,16 @@ record CommonTableInliner(ColumnAllocator allocator) {
     }
 
     private LogicalNode substituteDefinition(CteScan scan, With with, LogicalNode definition, boolean needsCopy) {
-ColumnRenaming renaming = needsCopy ? ColumnRenaming.ofDefinedColumns(definition, allocator) : new ColumnRenaming(new HashMap<>());
+        ColumnRenaming renaming = needsCopy
+                ? ColumnRenaming.ofDefinedColumns(definition, allocator)
+                : new ColumnRenaming(new HashMap<>());
         // The definition's outputs take the scan's ids, so that no operator separates its joins from the reader's.
         for (int index = 0; index < with.values().size(); index++) {
-            renaming.columns().put(
-                    (ColumnReference) with.values().get(index), scan.columns().get(index));
+            renaming.columns()
+                    .put(
+                            (ColumnReference) with.values().get(index),
+                            scan.columns().get(index));
         }
-return renaming.copyPlan(definition);
+        return renaming.copyPlan(definition);
     }
 }

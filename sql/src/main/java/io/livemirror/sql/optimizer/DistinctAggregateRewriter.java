@@ -1,26 +1,25 @@
 package io.livemirror.sql.optimizer;
 
-import io.livemirror.execution.expression.Expression.ColumnReference;
-import java.util.stream.Collectors;
-import io.livemirror.sql.logical.LogicalOperator;
-import java.util.stream.Collectors;import io.livemirror.sql.ast.Query.SetOperator;
-
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.GroupingSets;
 import io.livemirror.sql.logical.OperatorRewriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +31,7 @@ record DistinctAggregateRewriter(ColumnAllocator allocator) {
     /** The functions for which a null argument is the same as no row. */
     private static final Set<String> NULL_IGNORING_FUNCTIONS = Set.of("count", "sum", "avg", "min", "max");
 
-private static final int MAX_SCAN_COUNT = 8;
+    private static final int MAX_SCAN_COUNT = 8;
 
     LogicalNode rewritePlan(LogicalNode plan) {
         return plan.rewriteBottomUp(node -> node.getOperator() instanceof Aggregate aggregate && isRewritable(aggregate)
@@ -58,7 +57,9 @@ private static final int MAX_SCAN_COUNT = 8;
                 .map(DistinctAggregateRewriter::getFilteredArgument)
                 .distinct()
                 .toList();
-if (values.size() > 1 && values.size() <= MAX_SCAN_COUNT && isRepeatableScan(input)) {return aggregateSeparately(aggregate, values, input);}
+        if (values.size() > 1 && values.size() <= MAX_SCAN_COUNT && isRepeatableScan(input)) {
+            return aggregateSeparately(aggregate, values, input);
+        }
         List<Assignment> arguments = values.stream()
                 .map(values.size() == 1 ? allocator::createKey : allocator::createAssignment)
                 .toList();
@@ -88,32 +89,47 @@ if (values.size() > 1 && values.size() <= MAX_SCAN_COUNT && isRepeatableScan(inp
         return decomposition.buildPlan(rows, lowerKeys, aggregate.keys(), allocator);
     }
 
-private static boolean isRepeatableScan(LogicalNode input) {
-return input.listOperators().stream().allMatch(operator -> operator instanceof LogicalOperator.Scan || operator instanceof LogicalOperator.Filter || operator instanceof LogicalOperator.Compute)
- && input.listExpressions().stream().noneMatch(ExpressionProperties::isVolatile);
-}
+    private static boolean isRepeatableScan(LogicalNode input) {
+        return input.listOperators().stream()
+                        .allMatch(operator -> operator instanceof LogicalOperator.Scan
+                                || operator instanceof LogicalOperator.Filter
+                                || operator instanceof LogicalOperator.Compute)
+                && input.listExpressions().stream().noneMatch(ExpressionProperties::isVolatile);
+    }
 
-/** Computes the calls of each DISTINCT argument, and the other calls, over their own scan, and merges each group's rows. */
-private LogicalNode aggregateSeparately(Aggregate aggregate, List<Expression> values, LogicalNode input) {
-List<ColumnReference> keyColumns = Assignment.getColumns(aggregate.keys());
-List<LogicalNode> branches = new ArrayList<>();
-List<List<Expression>> branchOutputs = new ArrayList<>();
-for (List<AggregateInvocation> calls : aggregate.calls().stream().collect(Collectors.groupingBy(call -> call.isDistinct() ? values.indexOf(getFilteredArgument(call)) : values.size())).values()) {
-LogicalNode branch = LogicalNode.of(new Aggregate(aggregate.keys(), calls), input);
-ColumnRenaming renaming = ColumnRenaming.ofDefinedColumns(branch, allocator);
-branches.add(rewritePlan(renaming.copyPlan(branch)));
-List<Expression> outputs = new ArrayList<>(keyColumns.stream().map(renaming::renameColumn).toList());
-aggregate.calls().forEach(call -> outputs.add(calls.contains(call) ? renaming.renameColumn(call.column()) : Literal.ofNull(call.column().type())));
-branchOutputs.add(outputs);
-}
-List<ColumnReference> columns = new ArrayList<>(keyColumns);
-List<AggregateInvocation> mergingCalls = new ArrayList<>();
-for (AggregateInvocation call : aggregate.calls()) {
-columns.add(allocator.allocateColumn(call.column().type()));
-mergingCalls.add(AggregateInvocation.of(call.column(), "any_value", List.of(columns.getLast())));
-}
-return LogicalNode.of(new Aggregate(keyColumns.stream().map(allocator::createKey).toList(), mergingCalls), new LogicalNode(new LogicalOperator.SetOperation(SetOperator.UNION, true, columns, branchOutputs), branches));
-}
+    /** Computes the calls of each DISTINCT argument, and the other calls, over their own scan, and merges each group's rows. */
+    private LogicalNode aggregateSeparately(Aggregate aggregate, List<Expression> values, LogicalNode input) {
+        List<ColumnReference> keyColumns = Assignment.getColumns(aggregate.keys());
+        List<LogicalNode> branches = new ArrayList<>();
+        List<List<Expression>> branchOutputs = new ArrayList<>();
+        for (List<AggregateInvocation> calls : aggregate.calls().stream()
+                .collect(Collectors.groupingBy(
+                        call -> call.isDistinct() ? values.indexOf(getFilteredArgument(call)) : values.size()))
+                .values()) {
+            LogicalNode branch = LogicalNode.of(new Aggregate(aggregate.keys(), calls), input);
+            ColumnRenaming renaming = ColumnRenaming.ofDefinedColumns(branch, allocator);
+            branches.add(rewritePlan(renaming.copyPlan(branch)));
+            List<Expression> outputs = new ArrayList<>(
+                    keyColumns.stream().map(renaming::renameColumn).toList());
+            aggregate
+                    .calls()
+                    .forEach(call -> outputs.add(
+                            calls.contains(call)
+                                    ? renaming.renameColumn(call.column())
+                                    : Literal.ofNull(call.column().type())));
+            branchOutputs.add(outputs);
+        }
+        List<ColumnReference> columns = new ArrayList<>(keyColumns);
+        List<AggregateInvocation> mergingCalls = new ArrayList<>();
+        for (AggregateInvocation call : aggregate.calls()) {
+            columns.add(allocator.allocateColumn(call.column().type()));
+            mergingCalls.add(AggregateInvocation.of(call.column(), "any_value", List.of(columns.getLast())));
+        }
+        return LogicalNode.of(
+                new Aggregate(keyColumns.stream().map(allocator::createKey).toList(), mergingCalls),
+                new LogicalNode(
+                        new LogicalOperator.SetOperation(SetOperator.UNION, true, columns, branchOutputs), branches));
+    }
 
     private static Expression getFilteredArgument(AggregateInvocation call) {
         Expression argument = call.arguments().getFirst();

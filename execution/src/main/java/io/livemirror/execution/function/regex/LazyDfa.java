@@ -32,6 +32,8 @@ final class LazyDfa {
     private static final int IS_DEAD = 2;
     private static final int HAS_ASSERTION = 4;
     private static final int IS_WIDE_LOOP = 8;
+    private static final int TESTS_START = 16;
+    private static final int TESTS_END = 32;
 
     /** At this size all states are discarded. */
     private static final int MAX_CACHED_BYTES = 2 << 20;
@@ -154,8 +156,11 @@ final class LazyDfa {
     }
 
     private boolean testAssertion(int state, int position) {
+        int anchorFlags = table[state + FLAGS] & (TESTS_START | TESTS_END);
+        if (anchorFlags != 0) {
+            return position == (anchorFlags == TESTS_START ? input.start : input.end);
+        }
         return switch (Objects.requireNonNull(getSet(state).assertion)) {
-            case Anchor anchor -> position == (anchor.isStart() ? input.start : input.end);
             case Lookaround lookaround -> testLookaround(lookaround, position);
             case RegexNode constraint ->
                 ((Constraint) constraint).test().test(input.readPrevious(position), input.readNext(position));
@@ -226,6 +231,7 @@ final class LazyDfa {
         }
         table[state + FLAGS] = (set.length == 0 ? IS_DEAD : set[0] == Nfa.ACCEPTING ? IS_ACCEPTING : 0)
                 | (assertion == null ? 0 : HAS_ASSERTION)
+                | (assertion instanceof Anchor anchor ? (anchor.isStart() ? TESTS_START : TESTS_END) : 0)
                 | (getNfa().isInWideLoop(set) ? IS_WIDE_LOOP : 0);
         return state;
     }
