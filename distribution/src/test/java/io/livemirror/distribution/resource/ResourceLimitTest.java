@@ -142,7 +142,7 @@ class ResourceLimitTest {
         try (Connection connection = cluster.connect(1)) {
             Sql.execute(connection, "SET statement_timeout = '200ms'");
             assertThatThrownBy(() -> Sql.execute(
-                            connection, "SELECT repeat('a', 4000000) LIKE '%' || repeat('a', 2000000) || 'b%'"))
+                            connection, "SELECT repeat('a', 4000000) LIKE '%' || repeat('a', 2000000) || 'ba%'"))
                     .hasMessageContaining("statement timeout");
         }
     }
