@@ -45,6 +45,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -292,7 +293,7 @@ class ObjectCacheTest {
             buffer.appendRows(columns, new int[COLUMN_COUNT], ROW_COUNT);
             RowGroup group = RowGroup.createForBuffer(buffer, 0, ROW_COUNT);
             RowSelection rows = new RowSelection(buffer, group.getRowIds(), Vectors.createRange(0, ROW_COUNT));
-            FileData.writeFile(output, SCHEMA, List.of(rows));
+            FileData.writeFile(output, SCHEMA, new HashMap<>(), List.of(rows));
             return objects.uploadObject(output, term, ObjectName.Kind.FLUSH);
         }
     }

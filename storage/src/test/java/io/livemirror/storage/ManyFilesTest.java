@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -51,6 +52,7 @@ class ManyFilesTest {
             FileData.writeFile(
                     output,
                     schema,
+                    new HashMap<>(),
                     new long[1],
                     _ -> List.of(new ColumnSlice(ConstantColumn.ofLong(DataType.BIGINT, 42, 1), new int[1], 1)));
             ObjectName name = objects.uploadObject(output, new UploadTerm(1), ObjectName.Kind.FLUSH);

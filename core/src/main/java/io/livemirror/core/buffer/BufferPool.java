@@ -88,6 +88,11 @@ public final class BufferPool {
         return queues.getRegionBytes(region);
     }
 
+    /** Returns whether the buffer at {@code address} may be read without a pin, because its memory is never freed. */
+    public boolean isPermanent(long address) {
+        return queues.isInStandardSegment(address);
+    }
+
     /** Returns the bytes that have been read into the pool so far. */
     public long getLoadedBytes() {
         return loadedBytes.sum();

@@ -45,6 +45,12 @@ final class SegmentQueues {
         return Objects.requireNonNull(queues.get(region));
     }
 
+    /** A caller that has read a nonzero {@code address} from a slot also sees the base address. */
+    boolean isInStandardSegment(long address) {
+        long base = baseAddress;
+        return base != 0 && address >= base && address < base + maxBytes;
+    }
+
     long getTotalBytes() {
         return totalBytes.get();
     }

@@ -27,7 +27,7 @@ public final class AppendableColumn implements EncodedColumn {
     private final DataType type;
     private int maxByteLength;
     private final SegmentAllocator allocator;
-    private final BlockEncoder encoder = new BlockEncoder(MAX_DICTIONARY_SIZE);
+    private final BlockEncoder encoder;
     private final BooleanSupplier isUnread;
     private VectorBuffer tail;
     /** Replaces {@link #tail} for the rest of a block. */
@@ -95,6 +95,7 @@ public final class AppendableColumn implements EncodedColumn {
         this.isUnread = isUnread;
         this.type = type;
         this.allocator = allocator;
+        encoder = new BlockEncoder(type, MAX_DICTIONARY_SIZE, null);
         tail = new VectorBuffer(type);
         generation = new Generation(new ColumnBlock[4], 0, null, ColumnStatistics.EMPTY, 0, tail.toVector());
     }
@@ -212,6 +213,14 @@ public final class AppendableColumn implements EncodedColumn {
             bits += column.tail.touchEnd(count);
         }
         return bits;
+    }
+
+    /** Loads what {@link #getBlock} reads first, and returns a meaningless value that the caller must store. */
+    public long touchBlock(int blockIndex) {
+        Generation current = generation;
+        return current.blocks[Math.min(blockIndex, current.blocks.length - 1)] == null
+                ? current.tailMinimum
+                : current.blockCount;
     }
 
     private static ColumnStatistics computeStatistics(ColumnVector vector, int from, int to) {

@@ -1,6 +1,10 @@
 package io.livemirror.core.encoding;
 
 import io.livemirror.core.encoding.BlockHeader.Encoding;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.NumericVectors;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -21,7 +25,9 @@ public final class BlockEncoder {
     /** Shared by the columns that one thread encodes, because a node has thousands of open columns. */
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
+    private final boolean isNumeric;
     private final int maxDictionarySize;
+    private final @Nullable TextCompressor compressor;
     private @Nullable StringInterner interner;
     private @Nullable Dictionary dictionary;
     private boolean isDictionaryClosed;
@@ -36,11 +42,14 @@ public final class BlockEncoder {
         final ShortStringCache shortStrings = new ShortStringCache();
     }
 
-    public BlockEncoder() {
-        this(MAX_DICTIONARY_SIZE);
+    /** Creates an encoder for a data file. */
+    public BlockEncoder(DataType type, TextCompressor compressor) {
+        this(type, MAX_DICTIONARY_SIZE, type.kind() == TypeKind.UUID ? null : compressor);
     }
 
-    BlockEncoder(int maxDictionarySize) {
+    BlockEncoder(DataType type, int maxDictionarySize, @Nullable TextCompressor compressor) {
+        this.isNumeric = type.kind() == TypeKind.NUMERIC && type.getPhysicalType() == PhysicalType.BYTES;
+        this.compressor = compressor;
         this.maxDictionarySize = maxDictionarySize;
     }
 
@@ -49,7 +58,21 @@ public final class BlockEncoder {
         return dictionary;
     }
 
+    /** The values of a wide numeric column may be longs. */
     public EncodedBlock encodeBlock(ColumnVector vector, int rowCount) {
+        if (isNumeric && NumericVectors.narrowVector(vector, rowCount) instanceof LongVector digits) {
+            EncodedBlock packed =
+                    encodeLongs(digits, rowCount, computeStatistics(digits.values(), digits.nulls(), 0, rowCount));
+            return new EncodedBlock(
+                    new BlockHeader(
+                            Encoding.NUMERIC,
+                            rowCount,
+                            packed.header.width(),
+                            digits.scale(),
+                            packed.header.statistics()),
+                    packed.data,
+                    packed.size);
+        }
         if (vector instanceof LongVector longs) {
             return encodeLongs(longs, rowCount, computeStatistics(longs.values(), longs.nulls(), 0, rowCount));
         }
@@ -61,7 +84,9 @@ public final class BlockEncoder {
             isDictionaryClosed = true;
             interner = null;
         }
-        return encodeBytes(Vectors.toBytes(vector, rowCount), rowCount);
+        BytesVector values = Vectors.toBytes(vector, rowCount);
+        EncodedBlock compressed = compressor == null ? null : compressor.tryCompress(values, rowCount);
+        return compressed != null ? compressed : encodeBytes(values, rowCount, false);
     }
 
     /** Encodes longs whose exact {@code statistics} are known. */
@@ -83,7 +108,7 @@ public final class BlockEncoder {
         }
         if (interner.getSize() == 0) {
             // All rows are null, and a dictionary vector needs an entry.
-            return encodeBytes(Vectors.toBytes(vector, rowCount), rowCount);
+            return encodeBytes(Vectors.toBytes(vector, rowCount), rowCount, false);
         }
         int valueCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -164,12 +189,18 @@ public final class BlockEncoder {
         }
     }
 
-    private static EncodedBlock encodeBytes(BytesVector vector, int rowCount) {
-        int firstValueIndex = 0;
-        while (firstValueIndex < rowCount - 1 && vector.isNull(firstValueIndex)) {
-            firstValueIndex++;
+    private static int findFirstValue(BytesVector vector, int rowCount) {
+        int rowIndex = 0;
+        while (rowIndex < rowCount - 1 && vector.isNull(rowIndex)) {
+            rowIndex++;
         }
-        int prefixLength = findPrefixLength(vector, firstValueIndex, rowCount);
+        return rowIndex;
+    }
+
+    /** Symbol codes always have offsets, and no prefix. */
+    static EncodedBlock encodeBytes(BytesVector vector, int rowCount, boolean holdsCodes) {
+        int firstValueIndex = findFirstValue(vector, rowCount);
+        int prefixLength = holdsCodes ? 0 : findPrefixLength(vector, rowCount);
         int minimumLength = Integer.MAX_VALUE;
         int maximumLength = 0;
         long suffixByteCount = 0;
@@ -183,7 +214,9 @@ public final class BlockEncoder {
             hasNulls |= isNull;
         }
         ColumnStatistics statistics = new ColumnStatistics(minimumLength, maximumLength, hasNulls);
-        int width = minimumLength == maximumLength ? 0 : suffixByteCount <= 0xFFFF ? Short.BYTES : Integer.BYTES;
+        int width = minimumLength == maximumLength && !holdsCodes
+                ? 0
+                : suffixByteCount <= 0xFFFF ? Short.BYTES : Integer.BYTES;
         int offsetsStart = NullBitmaps.computeByteSize(rowCount, statistics);
         int prefixStart = offsetsStart + (rowCount + 1) * width;
         int suffixesStart = prefixStart + prefixLength;
@@ -212,7 +245,8 @@ public final class BlockEncoder {
                 new BlockHeader(Encoding.BYTES, rowCount, width, prefixLength, statistics), output, size);
     }
 
-    private static int findPrefixLength(BytesVector vector, int firstValueIndex, int rowCount) {
+    static int findPrefixLength(BytesVector vector, int rowCount) {
+        int firstValueIndex = findFirstValue(vector, rowCount);
         byte[] data = vector.data();
         int firstStart = vector.starts()[firstValueIndex];
         int prefixLength =

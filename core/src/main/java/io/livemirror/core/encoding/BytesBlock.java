@@ -13,6 +13,8 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
     /** One bulk copy beats a copy per value until it moves this many bytes for each selected row. */
     private static final int MAX_BULK_BYTES_PER_ROW = 128;
 
+    private static final int MAX_WORD_COPY_BYTES = 32;
+
     @Override
     public boolean isNull(int rowIndex) {
         return statistics.hasNulls() && NullBitmaps.isNull(data, rowIndex);
@@ -150,12 +152,16 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
 
     /** Copies up to 7 bytes more than {@code length}. The block and the target are both padded for that. */
     private void copyWords(long offset, byte[] target, int targetStart, int length) {
+        if (length > MAX_WORD_COPY_BYTES) {
+            MemorySegment.copy(data, Layouts.BYTE, offset, target, targetStart, length);
+            return;
+        }
         for (int index = 0; index < length; index += Long.BYTES) {
             ByteArrays.putLong(target, targetStart + index, data.get(Layouts.LONG, offset + index));
         }
     }
 
-    int getOffsetPosition(int rowIndex) {
+    public int getOffsetPosition(int rowIndex) {
         return NullBitmaps.computeByteSize(rowCount, statistics) + rowIndex * width;
     }
 

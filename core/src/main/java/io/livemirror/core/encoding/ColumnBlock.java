@@ -7,7 +7,8 @@ import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
 
 /** Up to {@link EncodedColumn#BLOCK_ROW_COUNT} consecutive values of a column. Immutable. */
-public sealed interface ColumnBlock permits PackedBlock, DictionaryBlock, BytesBlock, VectorBlock {
+public sealed interface ColumnBlock
+        permits PackedBlock, DictionaryBlock, BytesBlock, CompressedBlock, NumericBlock, VectorBlock {
     ColumnStatistics statistics();
 
     boolean isNull(int rowIndex);

@@ -39,12 +39,6 @@ record ConvertedColumn(EncodedColumn stored, DataType type) implements EncodedCo
     }
 
     @Override
-    public boolean canRetainBlocks() {
-        // Opening a block converts all its rows.
-        return false;
-    }
-
-    @Override
     public void releaseBlocks() {
         stored.releaseBlocks();
     }

@@ -23,16 +23,6 @@ public interface EncodedColumn {
     /** Returns a block whose checksum, if it has one, has been verified. It is valid until another block of this column is read or the blocks are released. */
     ColumnBlock getBlock(int blockIndex);
 
-    /** Returns whether a few dozen blocks can be held at once at little cost. */
-    default boolean canRetainBlocks() {
-        return true;
-    }
-
-    /** Like {@link #getBlock}, but the block is valid until {@link #releaseBlocks}. */
-    default ColumnBlock getRetainedBlock(int blockIndex) {
-        return getBlock(blockIndex);
-    }
-
     /** Lets the buffer pool evict the blocks that have been returned. A thread calls it before it may wait for long. */
     default void releaseBlocks() {}
 
@@ -93,11 +83,7 @@ public interface EncodedColumn {
     default void gather(int[] rowIndexes, int from, int to, VectorBuffer target) {
         int runStart = from;
         while (runStart < to) {
-            int blockIndex = rowIndexes[runStart] >>> BLOCK_SHIFT;
-            int runEnd = runStart + 1;
-            while (runEnd < to && rowIndexes[runEnd] >>> BLOCK_SHIFT == blockIndex) {
-                runEnd++;
-            }
+            int runEnd = findRunEnd(rowIndexes, runStart, to);
             gatherInBlock(rowIndexes, runStart, runEnd, target);
             runStart = runEnd;
         }
@@ -118,6 +104,16 @@ public interface EncodedColumn {
             getBlock(rowIndex >>> BLOCK_SHIFT).gather(BlockSelection.ALL_ROW_INDEXES, from, from + runLength, target);
             rowIndex += runLength;
         }
+    }
+
+    /** Returns the end of the leading rows of {@code rowIndexes[from..to)} that are in one block. */
+    static int findRunEnd(int[] rowIndexes, int from, int to) {
+        int blockIndex = rowIndexes[from] >>> BLOCK_SHIFT;
+        int end = from + 1;
+        while (end < to && rowIndexes[end] >>> BLOCK_SHIFT == blockIndex) {
+            end++;
+        }
+        return end;
     }
 
     static int countBlocks(int rowCount) {

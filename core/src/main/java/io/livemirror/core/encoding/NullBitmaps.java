@@ -3,10 +3,10 @@ package io.livemirror.core.encoding;
 import java.lang.foreign.MemorySegment;
 
 /** Operations on the bitmap of null rows at the start of an encoded block. */
-final class NullBitmaps {
+public final class NullBitmaps {
     private NullBitmaps() {}
 
-    static int computeByteSize(int rowCount, ColumnStatistics statistics) {
+    public static int computeByteSize(int rowCount, ColumnStatistics statistics) {
         return statistics.hasNulls() ? Math.ceilDiv(rowCount, Long.SIZE) * Long.BYTES : 0;
     }
 

@@ -24,7 +24,7 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
     }
 
     /** Returns the base that maps the minimum to the lowest signed value of {@code width} bytes. */
-    static long computeBase(ColumnStatistics statistics, int width) {
+    public static long computeBase(ColumnStatistics statistics, int width) {
         if (width == Long.BYTES || statistics.maximum() < statistics.minimum()) {
             return 0;
         }
@@ -60,7 +60,7 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         gatherNulls(rowIndexes, from, to, target, offset);
     }
 
-    long getValuePosition(int rowIndex) {
+    public long getValuePosition(int rowIndex) {
         return getValueOffset() + (long) rowIndex * width;
     }
 

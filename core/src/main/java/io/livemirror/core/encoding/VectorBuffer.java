@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -36,6 +37,9 @@ public final class VectorBuffer {
     private byte[] data = {};
     private boolean[] nulls = {};
     private @Nullable Dictionary dictionary;
+    /** The scale of a wide numeric column's rows while {@link #longs} holds them, and otherwise negative. */
+    private int digitScale = -1;
+
     private boolean hasNulls;
     private int rowCount;
     private int capacity;
@@ -104,11 +108,20 @@ public final class VectorBuffer {
         }
         hasNulls = false;
         dictionary = null;
+        digitScale = -1;
         rowCount = 0;
         dataSize = 0;
     }
 
+    /** Like {@link #toVector}, but wide numerics that were stored as longs stay longs. */
+    public ColumnVector toNarrowVector() {
+        return digitScale < 0 ? toVector() : new LongVector(longs, hasNulls ? nulls : null, digitScale);
+    }
+
     public ColumnVector toVector() {
+        if (digitScale >= 0) {
+            reserveBytes(0, 0);
+        }
         boolean[] nullFlags = hasNulls ? nulls : null;
         if (holdsLongs) {
             return new LongVector(longs, nullFlags, scale);
@@ -136,6 +149,30 @@ public final class VectorBuffer {
     public void appendBytes(byte[] source, int start, int length) {
         reserveBytes(1, length);
         storeBytes(rowCount++, source, start, length);
+    }
+
+    /** Appends the value whose {@code length} codes are at {@code start} of {@code source}. */
+    public void appendDecoded(SymbolTable symbols, byte[] source, int start, int length) {
+        reserveBytes(1, (long) length * SymbolTable.MAX_SYMBOL_LENGTH);
+        int end = symbols.decodeValue(source, start, start + length, data, dataSize);
+        starts[rowCount] = dataSize;
+        lengths[rowCount++] = end - dataSize;
+        dataSize = end;
+    }
+
+    /** Appends a value of a wide numeric column. */
+    public void appendNumeric(long unscaled, int valueScale) {
+        reserveBytes(1, 0);
+        storeNumeric(rowCount++, unscaled, valueScale);
+    }
+
+    /** Returns whether the caller may append wide numerics of {@code valueScale} with {@link #extendLongs}. */
+    boolean tryHoldDigits(int valueScale) {
+        if (rowCount == 0) {
+            dictionary = null;
+            digitScale = valueScale;
+        }
+        return digitScale == valueScale;
     }
 
     /** Copies {@code count} rows of {@code vector} from {@code offset}. */
@@ -239,6 +276,7 @@ public final class VectorBuffer {
             codes = Arrays.copyOf(codes, capacity);
         }
         dictionary = codeDictionary;
+        digitScale = -1;
         rowCount += count;
         return codes;
     }
@@ -283,6 +321,8 @@ public final class VectorBuffer {
         }
         if (dictionary != null) {
             replaceCodesWithBytes(dictionary.values());
+        } else if (digitScale >= 0) {
+            replaceDigitsWithBytes();
         }
         reserveData(byteCount);
     }
@@ -310,6 +350,20 @@ public final class VectorBuffer {
             reserveData(values.lengths()[code]);
             storeBytes(rowIndex, values.data(), values.starts()[code], values.lengths()[code]);
         }
+    }
+
+    private void replaceDigitsWithBytes() {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            storeNumeric(rowIndex, longs[rowIndex], digitScale);
+        }
+        digitScale = -1;
+    }
+
+    private void storeNumeric(int rowIndex, long unscaled, int valueScale) {
+        reserveData(Numeric.MAX_UNSCALED_LENGTH);
+        starts[rowIndex] = dataSize;
+        lengths[rowIndex] = Numeric.writeUnscaled(unscaled, valueScale, data, dataSize);
+        dataSize += lengths[rowIndex];
     }
 
     private void storeBytes(int rowIndex, byte[] source, int start, int length) {

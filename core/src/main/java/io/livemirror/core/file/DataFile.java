@@ -73,7 +73,7 @@ public final class DataFile {
         ByteBuffer trailer = file.readTrailer(FileFormat.TRAILER_SIZE, FileFormat.MAGIC);
         Extent footer = Extent.readFrom(trailer);
         int version = trailer.getInt();
-        if (version != FileFormat.VERSION) {
+        if (version < 1 || version > FileFormat.VERSION) {
             throw file.createVersionError(version, FileFormat.VERSION);
         }
         if (footer.getEndOffset() != file.file().getByteSize() - FileFormat.TRAILER_SIZE) {
@@ -92,11 +92,22 @@ public final class DataFile {
 
     /** Returns a new reader of the column with {@code columnId}, or null if the file was written without it. */
     public @Nullable FileColumnReader openColumn(int columnId, BufferPool pool) {
+        FileColumn column = findColumn(columnId);
+        return column == null ? null : new FileColumnReader(column, pool);
+    }
+
+    public boolean hasColumn(int columnId, DataType type) {
+        FileColumn column = findColumn(columnId);
+        return column != null && column.type.equals(type);
+    }
+
+    @Nullable
+    FileColumn findColumn(int columnId) {
         int index = findColumnIndex(columnId);
         if (index >= 0 && columns.get(index) == null) {
             columns.compareAndSet(index, null, createColumn(index));
         }
-        return index < 0 ? null : new FileColumnReader(Objects.requireNonNull(columns.get(index)), pool);
+        return index < 0 ? null : columns.get(index);
     }
 
     /** Like {@link #openColumn}, but leaves nothing on the heap, for a caller that reads only the type and statistics. */

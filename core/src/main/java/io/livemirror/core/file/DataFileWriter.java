@@ -7,6 +7,8 @@ import io.livemirror.core.encoding.Dictionary;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.LargeBytesBlock;
 import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.encoding.SymbolTable;
+import io.livemirror.core.encoding.TextCompressor;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.type.DataType;
@@ -18,6 +20,7 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,12 +38,19 @@ public final class DataFileWriter {
 
     private final OutputStream output;
     private final int rowCount;
+    private final Map<Integer, SymbolTable> symbolsByColumnId;
     private final List<ByteBuffer> columnEntries = new ArrayList<>();
     private final Map<Integer, Extent> sections = new TreeMap<>();
     private long position;
 
     /** Creates a writer of {@code rowCount} rows. It never closes {@code output}. */
     public DataFileWriter(OutputStream output, int rowCount) {
+        this(output, rowCount, new HashMap<>());
+    }
+
+    /** Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. */
+    public DataFileWriter(OutputStream output, int rowCount, Map<Integer, SymbolTable> symbolsByColumnId) {
+        this.symbolsByColumnId = symbolsByColumnId;
         this.output = new BufferedOutputStream(output, OUTPUT_BUFFER_SIZE);
         this.rowCount = rowCount;
     }
@@ -52,7 +62,8 @@ public final class DataFileWriter {
             throw new IllegalArgumentException("columnId=%d has %d rows, but the file has rowCount=%d"
                     .formatted(columnId, sliceRowCount, rowCount));
         }
-        BlockEncoder encoder = new BlockEncoder();
+        TextCompressor compressor = new TextCompressor(symbolsByColumnId.get(columnId));
+        BlockEncoder encoder = new BlockEncoder(type, compressor);
         VectorBuffer buffer = new VectorBuffer(type);
         ByteBuffer directory =
                 FileFormat.allocateBuffer(EncodedColumn.countBlocks(rowCount) * FileFormat.DIRECTORY_ENTRY_SIZE);
@@ -69,7 +80,9 @@ public final class DataFileWriter {
                             > LargeBytesBlock.THRESHOLD_BYTES
                     && ranges.stream().mapToLong(SliceRange::sumByteLengths).sum() > LargeBytesBlock.THRESHOLD_BYTES;
             statistics = statistics.merge(
-                    isLarge ? writeLargeBlock(ranges, directory) : writeBlock(ranges, encoder, buffer, directory));
+                    isLarge
+                            ? writeLargeBlock(ranges, directory)
+                            : writeBlock(ranges, encoder, compressor, buffer, directory));
             ranges.forEach(range -> range.column.releaseBlocks());
         }
         ByteBuffer entry = FileFormat.allocateBuffer(FileFormat.COLUMN_ENTRY_SIZE);
@@ -79,7 +92,11 @@ public final class DataFileWriter {
                 .putInt(storedType.precision())
                 .putInt(storedType.scale());
         entry.putLong(statistics.minimum()).putLong(statistics.maximum()).put((byte) (statistics.hasNulls() ? 1 : 0));
-        writeExtent(serializeDictionary(encoder.getDictionary())).writeTo(entry);
+        if (compressor.getSymbols() != null) {
+            symbolsByColumnId.put(columnId, compressor.getSymbols());
+        }
+        writeExtent(serializeDictionary(encoder.getDictionary(), compressor.getUsedSymbols()))
+                .writeTo(entry);
         writeExtent(directory).writeTo(entry);
         columnEntries.add(entry.flip());
     }
@@ -107,6 +124,11 @@ public final class DataFileWriter {
 
     /** The elements of a slice's {@code rowIndexes} that belong to one block of the file. */
     private record SliceRange(EncodedColumn column, int[] rowIndexes, int from, int to) {
+        @Nullable
+        SymbolTable findSymbols() {
+            return column instanceof FileColumnReader stored ? stored.findSymbols(rowIndexes, from, to) : null;
+        }
+
         long sumByteLengths() {
             return column.sumByteLengths(rowIndexes, from, to);
         }
@@ -170,28 +192,48 @@ public final class DataFileWriter {
     }
 
     private ColumnStatistics writeBlock(
-            List<SliceRange> ranges, BlockEncoder encoder, VectorBuffer buffer, ByteBuffer directory)
+            List<SliceRange> ranges,
+            BlockEncoder encoder,
+            TextCompressor compressor,
+            VectorBuffer buffer,
+            ByteBuffer directory)
             throws IOException {
-        ranges.forEach(range -> range.column.gather(range.rowIndexes, range.from, range.to, buffer));
-        EncodedBlock block = encoder.encodeBlock(buffer.toVector(), buffer.getRowCount());
+        EncodedBlock block;
+        if (ranges.stream().allMatch(range -> compressor.acceptsCodes(range.findSymbols()))) {
+            int maxLength = 0;
+            for (SliceRange range : ranges) {
+                ((FileColumnReader) range.column).gatherCodes(range.rowIndexes, range.from, range.to, buffer);
+                maxLength = Math.max(maxLength, range.column.getMaxByteLength());
+            }
+            block = compressor.encodeCodes((BytesVector) buffer.toVector(), buffer.getRowCount(), maxLength);
+        } else {
+            ranges.forEach(range -> range.column.gather(range.rowIndexes, range.from, range.to, buffer));
+            block = encoder.encodeBlock(buffer.toNarrowVector(), buffer.getRowCount());
+        }
         buffer.reset();
         FileFormat.writeDirectoryEntry(directory, block.header(), writeExtent(block.data(), block.size()));
         return block.header().statistics();
     }
 
-    private static ByteBuffer serializeDictionary(@Nullable Dictionary dictionary) {
+    private static ByteBuffer serializeDictionary(@Nullable Dictionary dictionary, @Nullable SymbolTable symbols) {
+        byte[] symbolBytes = symbols == null ? new byte[0] : symbols.toBytes();
         if (dictionary == null) {
-            return FileFormat.allocateBuffer(0);
+            return symbols == null
+                    ? FileFormat.allocateBuffer(0)
+                    : FileFormat.allocateBuffer(Integer.BYTES + symbolBytes.length)
+                            .putInt(0)
+                            .put(symbolBytes);
         }
         BytesVector values = dictionary.values();
         int lastCode = dictionary.size() - 1;
         int byteCount = values.starts()[lastCode] + values.lengths()[lastCode];
-        ByteBuffer buffer = FileFormat.allocateBuffer((1 + dictionary.size()) * Integer.BYTES + byteCount);
+        ByteBuffer buffer =
+                FileFormat.allocateBuffer((1 + dictionary.size()) * Integer.BYTES + byteCount + symbolBytes.length);
         buffer.putInt(dictionary.size());
         for (int code = 0; code <= lastCode; code++) {
             buffer.putInt(values.lengths()[code]);
         }
-        return buffer.put(values.data(), 0, byteCount);
+        return buffer.put(values.data(), 0, byteCount).put(symbolBytes);
     }
 
     @SuppressWarnings("ByteBufferBackingArray")

@@ -4,6 +4,7 @@ import io.livemirror.core.buffer.BufferTable;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.Dictionary;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What all readers of one column of a data file share. The garbage collector may discard all of it. Thread-safe. */
 final class FileColumn {
     private static final SoftReference<@Nullable Dictionary> NO_DICTIONARY = new SoftReference<>(null);
+    private static final SoftReference<@Nullable SymbolTable> NO_SYMBOLS = new SoftReference<>(null);
     private static final WeakReference<@Nullable BufferTable> NO_BUFFERS = new WeakReference<>(null);
 
     final CheckedFile file;
@@ -28,11 +30,13 @@ final class FileColumn {
     final Extent dictionaryExtent;
     final Extent directoryExtent;
     final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
+    final Supplier<SymbolTable> symbolSupplier = this::getSymbols;
 
     /** Negative until a reader has computed it. */
     volatile int maxByteLength = -1;
 
     private volatile SoftReference<@Nullable Dictionary> dictionary = NO_DICTIONARY;
+    private volatile SoftReference<@Nullable SymbolTable> symbols = NO_SYMBOLS;
     /** The pool keeps the table reachable while it has one of its buffers. */
     private volatile WeakReference<@Nullable BufferTable> buffers = NO_BUFFERS;
 
@@ -87,7 +91,7 @@ final class FileColumn {
 
     /** Returns where the bytes start that a read of any value needs besides its block. They end with the directory. */
     long getMetadataOffset() {
-        return dictionary.get() == null ? dictionaryExtent.offset() : directoryExtent.offset();
+        return dictionary.get() == null && symbols.get() == null ? dictionaryExtent.offset() : directoryExtent.offset();
     }
 
     String describeSlot(int index) {
@@ -96,7 +100,18 @@ final class FileColumn {
                 : "block " + index + " of column " + columnId;
     }
 
-    private Dictionary getDictionary() {
+    SymbolTable getSymbols() {
+        SymbolTable loaded = symbols.get();
+        if (loaded == null) {
+            ByteBuffer content = readDictionary();
+            decodeDictionary(content);
+            loaded = SymbolTable.readFrom(content);
+            symbols = new SoftReference<>(loaded);
+        }
+        return loaded;
+    }
+
+    Dictionary getDictionary() {
         Dictionary loaded = dictionary.get();
         if (loaded == null) {
             loaded = decodeDictionary(readDictionary());

@@ -7,18 +7,20 @@ import io.livemirror.core.encoding.BlockHeader;
 import io.livemirror.core.encoding.BytesBlock;
 import io.livemirror.core.encoding.ColumnBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.CompressedBlock;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,6 @@ public final class FileColumnReader implements EncodedColumn {
     /** The most that one read of consecutive blocks takes, which keeps them in the processor's cache until they are scanned. */
     private static final int MAX_READ_BYTES = 128 << 10;
 
-    private static final int MAX_RETAINED_BLOCK_BYTES = 128 << 10;
     /** While the pool is full, a scan adds one in this many of its reads to it, so that only repeated scans displace much. */
     private static final int ADMISSION_INTERVAL = 16;
     /** After this many consecutive blocks, a reader that has waited for I/O loads the rest of its column in the background. */
@@ -42,7 +43,7 @@ public final class FileColumnReader implements EncodedColumn {
     private @Nullable BufferTable buffers;
     private @Nullable MemorySegment directory;
     private @Nullable ColumnBlock block;
-    private @Nullable IntArrayList retainedIndexes;
+
     private int lastIndex = -2;
     /** The blocks of this reader's last read. Their first use does not show that they are worth keeping. */
     private int loadedStartIndex;
@@ -108,19 +109,15 @@ public final class FileColumnReader implements EncodedColumn {
                         .orElse(0);
         for (int blockIndex = 0; blockIndex < column.getBlockCount(); blockIndex++) {
             BlockHeader header = readHeader(blockIndex);
-            if (header.encoding() == BlockHeader.Encoding.BYTES) {
+            if (header.encoding() == BlockHeader.Encoding.NUMERIC) {
+                maxLength = Math.max(maxLength, Numeric.MAX_UNSCALED_LENGTH);
+            } else if (header.encoding() != BlockHeader.Encoding.DICTIONARY) {
                 maxLength = Math.max(
                         maxLength,
                         header.prefixLength() + Math.min(header.statistics().maximum(), Integer.MAX_VALUE));
             }
         }
         return (int) Math.min(maxLength, Integer.MAX_VALUE);
-    }
-
-    @Override
-    public boolean canRetainBlocks() {
-        long blockBytes = (column.dictionaryExtent.offset() - column.startOffset) / Math.max(1, column.getBlockCount());
-        return blockBytes < ValueReader.COST_BYTES || (blockBytes <= MAX_RETAINED_BLOCK_BYTES && !mayReadValues());
     }
 
     @Override
@@ -149,6 +146,28 @@ public final class FileColumnReader implements EncodedColumn {
         }
     }
 
+    /** Returns the column's symbols if the rows {@code rowIndexes[from..to)} are all compressed. */
+    @Nullable
+    SymbolTable findSymbols(int[] rowIndexes, int from, int to) {
+        for (int start = from; start < to; start = EncodedColumn.findRunEnd(rowIndexes, start, to)) {
+            if (readHeader(rowIndexes[start] >>> BLOCK_SHIFT).encoding() != BlockHeader.Encoding.COMPRESSED) {
+                return null;
+            }
+        }
+        return column.symbolSupplier.get();
+    }
+
+    /** Like {@link #gather}, but appends the codes of compressed rows. */
+    void gatherCodes(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        for (int start = from; start < to; ) {
+            int end = EncodedColumn.findRunEnd(rowIndexes, start, to);
+            ((CompressedBlock) getBlock(rowIndexes[start] >>> BLOCK_SHIFT))
+                    .codes()
+                    .gather(rowIndexes, start, end, target);
+            start = end;
+        }
+    }
+
     private boolean mayReadValues() {
         return pool.isEvicting(BufferPool.Region.COLUMNS) || !isAbsent(column.getChecksumSlot());
     }
@@ -169,7 +188,11 @@ public final class FileColumnReader implements EncodedColumn {
         ValueReader values = new ValueReader(column, getBuffers(), pool);
         ColumnBlock value = values.tryReadValue(blockIndex, extent, readHeader(blockIndex), rowIndex & BLOCK_MASK);
         if (value == null) {
-            values.recordChecksums(blockIndex, extent, ((BytesBlock) getBlock(blockIndex)).data());
+            ColumnBlock whole = getBlock(blockIndex);
+            values.recordChecksums(
+                    blockIndex,
+                    extent,
+                    (whole instanceof CompressedBlock compressed ? compressed.codes() : (BytesBlock) whole).data());
         }
         return value;
     }
@@ -180,23 +203,8 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     @Override
-    public ColumnBlock getRetainedBlock(int blockIndex) {
-        releaseLastBlock();
-        if (retainedIndexes == null) {
-            retainedIndexes = new IntArrayList();
-        }
-        ColumnBlock retained = pinBlock(blockIndex);
-        retainedIndexes.addInt(blockIndex);
-        return retained;
-    }
-
-    @Override
     public void releaseBlocks() {
         releaseLastBlock();
-        if (retainedIndexes != null) {
-            retainedIndexes.forEachOrderedInt(getBuffers()::releasePin);
-            retainedIndexes.clear();
-        }
         if (directory != null) {
             directory = null;
             getBuffers().releasePin(column.getBlockCount());
@@ -242,7 +250,8 @@ public final class FileColumnReader implements EncodedColumn {
         }
         lastIndex = blockIndex;
         try {
-            return header.openBlock(NativeMemory.getSegment(address, extent.size()), column.dictionarySupplier);
+            return header.openBlock(
+                    NativeMemory.getSegment(address, extent.size()), column.dictionarySupplier, column.symbolSupplier);
         } catch (RuntimeException | Error e) {
             getBuffers().releasePin(blockIndex);
             throw e;

@@ -16,7 +16,9 @@ final class FileFormat {
     /** "LMDF". */
     static final int MAGIC = 0x46444D4C;
 
-    static final int VERSION = 1;
+    /** Version 1 is the same, without compressed and numeric blocks. */
+    static final int VERSION = 2;
+
     static final int EXTENT_SIZE = 16;
     static final int TRAILER_SIZE = EXTENT_SIZE + 2 * Integer.BYTES;
     static final int COLUMN_ENTRY_SIZE = 33 + 2 * EXTENT_SIZE;

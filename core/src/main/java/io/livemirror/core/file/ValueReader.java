@@ -7,6 +7,7 @@ import io.livemirror.core.encoding.BlockHeader;
 import io.livemirror.core.encoding.BytesBlock;
 import io.livemirror.core.encoding.ColumnBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.CompressedBlock;
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.encoding.VectorBlock;
 import io.livemirror.core.file.FileFormat.Extent;
@@ -85,6 +86,9 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
                 0,
                 header.prefixLength());
         MemorySegment.copy(suffix, Layouts.BYTE, 0, value, header.prefixLength(), suffixLength);
+        if (header.encoding() == BlockHeader.Encoding.COMPRESSED && !isNull) {
+            return CompressedBlock.decodeValue(value, column.symbolSupplier.get());
+        }
         return new VectorBlock(
                 new BytesVector(value, new int[1], new int[] {value.length}, isNull ? new boolean[] {true} : null),
                 ColumnStatistics.UNKNOWN);

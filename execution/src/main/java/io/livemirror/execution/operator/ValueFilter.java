@@ -17,6 +17,11 @@ public interface ValueFilter {
     /** Returns the current bounds. They can narrow during a scan, so read them for each morsel. */
     Bounds getBounds();
 
+    /** Returns whether the bounds narrow toward the highest values, which are usually in the newest rows. */
+    default boolean keepsHighestValues() {
+        return false;
+    }
+
     /** Returns the test of the values within the bounds, or null if there is none that is worth its time. */
     default @Nullable MemberTest findMemberTest() {
         return null;

@@ -391,7 +391,7 @@ public final class RowGroupScanner {
 
     /** Returns the decoded rows. A wide numeric column seldom uses its width, and operators are far faster on longs. */
     static ColumnVector readVector(VectorBuffer buffer, DataType type) {
-        ColumnVector vector = buffer.toVector();
+        ColumnVector vector = buffer.toNarrowVector();
         return type.kind() == TypeKind.NUMERIC ? NumericVectors.narrowVector(vector, buffer.getRowCount()) : vector;
     }
 

@@ -12,7 +12,7 @@ import io.livemirror.storage.RowGroupView;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order. */
+/** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order, except that a descending top-N reads the newest row groups first. */
 public final class TableScans implements MorselSource {
     private static final int MORSELS_PER_THREAD = 4;
     private static final int MIN_MORSEL_BLOCK_COUNT = 4;
@@ -57,10 +57,13 @@ public final class TableScans implements MorselSource {
         Batch keys = KeyLookups.findKeys(scan);
         int tableId = scan.table().id();
         long totalRowCount = 0;
+        boolean startsAtNewest = runtimeFilters.stream()
+                .anyMatch(runtimeFilter -> runtimeFilter.values().keepsHighestValues());
         for (PinnedSource source : sources) {
-            for (RowGroupView view : keys == null
+            List<RowGroupView> views = keys == null
                     ? source.pin().getRowGroups(tableId)
-                    : source.pin().findRowGroups(tableId, keys)) {
+                    : source.pin().findRowGroups(tableId, keys);
+            for (RowGroupView view : startsAtNewest ? views.reversed() : views) {
                 rowGroups.add(new Morsel(rowGroups.size(), source, view, 0, view.getRowCount()));
                 totalRowCount += view.getRowCount();
             }

@@ -12,9 +12,9 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.memory.PairArray;
-import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.RowSelection;
+import io.livemirror.storage.rowgroup.ValueGatherer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -38,6 +38,7 @@ public final class KeyCoder {
     private final int[][] layouts;
 
     private final long hashMask;
+    private final int schemaVersion;
 
     /** Creates a coder whose hashes have {@code hashBits} bits. Tests use few, to force collisions. */
     public KeyCoder(TableSchema schema, int hashBits) {
@@ -50,6 +51,7 @@ public final class KeyCoder {
                 ? createLayouts(columns.size())
                 : new int[0][];
         hashMask = (1L << hashBits) - 1;
+        schemaVersion = schema.version();
     }
 
     /** The first column is wide, or the last, or all are equal. */
@@ -175,33 +177,23 @@ public final class KeyCoder {
         }
     }
 
-    /** Returns whether a stored row has the normalized key at {@code keyIndex}. */
-    public boolean hasStoredKey(RowData data, int rowIndex, ColumnVector[] keys, int keyIndex) {
-        try (RowReader reader = data.openReader()) {
-            return hasKeyValues(reader, rowIndex, keys, keyIndex);
-        }
-    }
-
-    private boolean hasKeyValues(RowReader data, int rowIndex, ColumnVector[] keys, int keyIndex) {
-        for (int index = 0; index < keys.length; index++) {
-            ColumnSchema column = columns.get(index);
-            if (ValueOrder.isIdentity(column.type().getStoredType())) {
-                if (!data.getAdaptedColumn(column).equalsValue(rowIndex, keys[index], keyIndex)) {
-                    return false;
-                }
-                continue;
-            }
-            VectorBuffer stored = new VectorBuffer(column.type());
-            data.getAdaptedColumn(column).decodeRange(rowIndex, 1, stored);
-            if (!hasEqualValues(
-                    ValueOrder.toKeyVector(column.type().getStoredType(), stored.toVector(), 1),
-                    0,
-                    keys[index],
-                    keyIndex)) {
-                return false;
+    /** Returns the normalized keys of the first {@code count} of {@code rowIndexes}, each in its element of {@code rowGroups}. */
+    public ColumnVector[] readKeys(RowReader[] rowGroups, int[] rowIndexes, int count, ValueGatherer gatherer) {
+        VectorBuffer[] buffers = gatherer.startColumns(columns);
+        for (int keyIndex = 0; keyIndex < buffers.length; keyIndex++) {
+            for (int index = 0; index < count; index++) {
+                rowGroups[index].requestValue(
+                        gatherer.getReader(),
+                        columns.get(keyIndex),
+                        schemaVersion,
+                        rowIndexes[index],
+                        buffers[keyIndex]);
             }
         }
-        return true;
+        gatherer.getReader().readValues();
+        ColumnVector[] keys = new ColumnVector[buffers.length];
+        Arrays.setAll(keys, index -> buffers[index].toVector());
+        return normalizeKeys(keys, count);
     }
 
     /** Returns whether two normalized keys are equal. */

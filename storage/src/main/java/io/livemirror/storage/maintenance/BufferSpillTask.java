@@ -8,6 +8,7 @@ import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ final class BufferSpillTask implements Task {
         int[] rowIndexes = Vectors.createRange(0, group.getEndRowIndex());
         try (RowSelection rows = new RowSelection(group.openData(), group.getRowIds(), rowIndexes);
                 ObjectOutput output = context.objects().createOutput()) {
-            FileData.writeFile(output, ((WriteBuffer) rows.data()).getSchema(), List.of(rows));
+            FileData.writeFile(output, ((WriteBuffer) rows.data()).getSchema(), new HashMap<>(), List.of(rows));
             file = FileData.openLocally(
                     context.objects(), output, "pinned write buffer of sourceId=" + context.sourceId());
         }

@@ -56,7 +56,7 @@ public final class FileWriteTask extends RowGroupReplacement {
             if (selections.stream().allMatch(selection -> selection.getRowCount() == 0)) {
                 return false;
             }
-            FileData.writeFile(output, schema, selections);
+            FileData.writeFile(output, schema, table.getSymbolsByColumnId(), selections);
             return true;
         } finally {
             RowSelection.closeAll(selections);

@@ -3,13 +3,17 @@ package io.livemirror.storage.rowgroup;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.encoding.SymbolTable;
+import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.file.FileColumnReader;
+import io.livemirror.core.file.ScatteredReader;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
@@ -21,6 +25,7 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +69,11 @@ public final class FileData extends RowData implements VerifiedCopy {
     }
 
     /** Writes {@code selections}, which hold at least one row, as one data file with the columns of {@code schema}. */
-    public static void writeFile(OutputStream output, TableSchema schema, List<RowSelection> selections)
+    public static void writeFile(
+            OutputStream output,
+            TableSchema schema,
+            Map<Integer, SymbolTable> symbolsByColumnId,
+            List<RowSelection> selections)
             throws IOException {
         long[] rowIds =
                 new long[selections.stream().mapToInt(RowSelection::getRowCount).sum()];
@@ -76,6 +85,7 @@ public final class FileData extends RowData implements VerifiedCopy {
         writeFile(
                 output,
                 schema,
+                symbolsByColumnId,
                 rowIds,
                 column -> selections.stream()
                         .map(selection -> new ColumnSlice(
@@ -89,10 +99,11 @@ public final class FileData extends RowData implements VerifiedCopy {
     public static void writeFile(
             OutputStream output,
             TableSchema schema,
+            Map<Integer, SymbolTable> symbolsByColumnId,
             long[] rowIds,
             Function<ColumnSchema, List<ColumnSlice>> columnReader)
             throws IOException {
-        DataFileWriter writer = new DataFileWriter(output, rowIds.length);
+        DataFileWriter writer = new DataFileWriter(output, rowIds.length, symbolsByColumnId);
         for (ColumnSchema column : schema.columns()) {
             writer.writeColumn(column.id(), column.type(), columnReader.apply(column));
         }
@@ -160,6 +171,19 @@ public final class FileData extends RowData implements VerifiedCopy {
                 }
             }
             return column;
+        }
+
+        @Override
+        public void requestValue(
+                ScatteredReader reader, ColumnSchema column, int requestedVersion, int rowIndex, VectorBuffer target) {
+            if (requestedVersion == schemaVersion
+                    || (file.hasColumn(column.id(), column.type().getStoredType())
+                            && column.type().kind() != TypeKind.NUMERIC
+                            && column.formerScale() <= 0)) {
+                reader.requestValue(file, pool, column.id(), rowIndex, target);
+            } else {
+                RowReader.super.requestValue(reader, column, requestedVersion, rowIndex, target);
+            }
         }
 
         @Override

@@ -8,6 +8,7 @@ import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
+import io.livemirror.storage.rowgroup.ValueGatherer;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -32,7 +33,8 @@ final class ChangeReplayer {
     private static final long MAX_UNMEASURED_ROW_BYTES = 8 << 10;
 
     private final long[] codes = new long[2 * MAX_SLICE_CHANGE_COUNT];
-    private final RowLocator locator = new RowLocator(codes.length);
+    private final ValueGatherer gatherer = new ValueGatherer();
+    private final RowLocator locator = new RowLocator(codes.length, gatherer);
     /** For each row of the slice, the probe that locates the row that it replaces. */
     private final int[] replacedProbeIndexes = new int[MAX_SLICE_CHANGE_COUNT];
 
@@ -354,7 +356,7 @@ final class ChangeReplayer {
             Arrays.fill(offsets, probes.getRowStart());
             if (changes.omitted() != null) {
                 try (PartialRowMerger merger = openMerger()) {
-                    vectors = merger.completeColumns(offsets);
+                    vectors = merger.completeColumns(offsets, gatherer);
                 }
             }
             WriteBuffer buffer =

@@ -3,7 +3,6 @@ package io.livemirror.storage.table;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.index.KeyCoder;
-import io.livemirror.storage.rowgroup.RowData;
 
 /**
  * The keys that the changes to one table look up, a slice at a time. The first probes of a slice are the keys of its
@@ -76,8 +75,8 @@ final class KeyProbes {
         return hasHashedCodes;
     }
 
-    boolean matchesStoredRow(int probeIndex, RowData data, int rowIndex) {
-        return coder.hasStoredKey(data, rowIndex, getKeys(probeIndex), getKeyIndex(probeIndex));
+    boolean matchesStoredKey(int probeIndex, ColumnVector[] storedKeys, int index) {
+        return KeyCoder.hasEqualKeys(storedKeys, index, getKeys(probeIndex), getKeyIndex(probeIndex));
     }
 
     boolean matchesSliceRow(int probeIndex, int rowOffset) {

@@ -45,6 +45,7 @@ final class LargeRowWriter {
             FileData.writeFile(
                     output,
                     schema,
+                    table.getSymbolsByColumnId(),
                     new long[] {rowId},
                     column -> List.of(values.get(schema.findColumnIndex(column.id()))));
             group.sealAt(rowId + 1);

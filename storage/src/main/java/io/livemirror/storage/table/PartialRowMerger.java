@@ -1,22 +1,24 @@
 package io.livemirror.storage.table;
 
 import io.livemirror.core.encoding.ConstantColumn;
-import io.livemirror.core.encoding.ScatteredGather;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.ColumnSlice;
+import io.livemirror.core.file.ScatteredReader;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
+import io.livemirror.storage.rowgroup.ValueGatherer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the values that the updates of one slice omit from the rows that they replace. It orders those rows once, and
- * then reads each column of each row group in one batch.
+ * then reads all their values in one batch.
  */
 final class PartialRowMerger implements AutoCloseable {
     private static final int NO_OFFSET = -1;
@@ -31,9 +33,6 @@ final class PartialRowMerger implements AutoCloseable {
 
     private final int[] storedRowIndexes;
     private final List<StoredRows> storedRanges = new ArrayList<>();
-    private final int[] gatheredRowIndexes;
-    private final int[] valueIndexes;
-    private final ScatteredGather gather;
 
     /** The elements of {@code orderedOffsets} whose replaced rows are in {@code data}. */
     private record StoredRows(RowReader data, int start, int end) {}
@@ -51,9 +50,7 @@ final class PartialRowMerger implements AutoCloseable {
         replacedOffsets = new int[rowCount];
         orderedOffsets = new int[rowCount];
         storedRowIndexes = new int[rowCount];
-        gatheredRowIndexes = new int[rowCount];
-        valueIndexes = new int[rowCount];
-        gather = new ScatteredGather();
+
         PairArray offsetsByRowId = new PairArray(rowCount);
         for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
             int probeIndex = replacedProbeIndexes[rowOffset];
@@ -85,17 +82,54 @@ final class PartialRowMerger implements AutoCloseable {
     }
 
     /** Returns the complete columns. A rebuilt column has only the slice's rows, so its offset is set to 0. */
-    ColumnVector[] completeColumns(int[] offsets) {
+    ColumnVector[] completeColumns(int[] offsets, ValueGatherer gatherer) {
         ColumnVector[] vectors = changes.rows().columns().clone();
+        VectorBuffer[] values = gatherer.startColumns(changes.schema().columns());
+        int[] @Nullable [] valueIndexes = new int[vectors.length][];
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
             boolean[] omitted = Objects.requireNonNull(changes.omitted())[columnIndex];
             if (omitted != null) {
-                ColumnSchema column = changes.schema().columns().get(columnIndex);
-                vectors[columnIndex] = completeColumn(column, vectors[columnIndex], omitted);
+                values[columnIndex].appendRange(vectors[columnIndex], rowStart, rowCount);
+                valueIndexes[columnIndex] = requestValues(
+                        gatherer.getReader(),
+                        changes.schema().columns().get(columnIndex),
+                        omitted,
+                        values[columnIndex]);
+            }
+        }
+        gatherer.getReader().readValues();
+        for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
+            int[] indexes = valueIndexes[columnIndex];
+            if (indexes != null) {
+                vectors[columnIndex] = values[columnIndex].toVector().select(indexes, rowCount);
                 offsets[columnIndex] = 0;
             }
         }
         return vectors;
+    }
+
+    /** Requests the stored values, which follow the supplied ones in {@code values}. Returns the index of each row's value. */
+    private int[] requestValues(ScatteredReader reader, ColumnSchema column, boolean[] omitted, VectorBuffer values) {
+        int[] valueIndexes = new int[rowCount];
+        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
+            valueIndexes[rowOffset] = rowOffset;
+        }
+        int valueCount = rowCount;
+        int schemaVersion = changes.schema().version();
+        for (StoredRows stored : storedRanges) {
+            for (int index = stored.start; index < stored.end; index++) {
+                if (omitted[rowStart + orderedOffsets[index]]) {
+                    valueIndexes[orderedOffsets[index]] = valueCount++;
+                    stored.data.requestValue(reader, column, schemaVersion, storedRowIndexes[index], values);
+                }
+            }
+        }
+        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
+            if (replacedOffsets[rowOffset] != NO_OFFSET && omitted[rowStart + rowOffset]) {
+                valueIndexes[rowOffset] = valueIndexes[replacedOffsets[rowOffset]];
+            }
+        }
+        return valueIndexes;
     }
 
     /** Returns where each value of a slice of one row is, without reading any. */
@@ -115,37 +149,6 @@ final class PartialRowMerger implements AutoCloseable {
                                     1));
         }
         return values;
-    }
-
-    /** Collects the supplied and then the stored values, and selects one of them for each row. */
-    private ColumnVector completeColumn(ColumnSchema column, ColumnVector supplied, boolean[] omitted) {
-        VectorBuffer values = new VectorBuffer(column.type());
-        values.appendRange(supplied, rowStart, rowCount);
-        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
-            valueIndexes[rowOffset] = rowOffset;
-        }
-        for (StoredRows stored : storedRanges) {
-            gatherStoredValues(stored, column, omitted, values);
-        }
-        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
-            if (replacedOffsets[rowOffset] != NO_OFFSET && omitted[rowStart + rowOffset]) {
-                valueIndexes[rowOffset] = valueIndexes[replacedOffsets[rowOffset]];
-            }
-        }
-        return values.toVector().select(valueIndexes, rowCount);
-    }
-
-    private void gatherStoredValues(StoredRows stored, ColumnSchema column, boolean[] omitted, VectorBuffer values) {
-        int count = 0;
-        for (int index = stored.start; index < stored.end; index++) {
-            if (omitted[rowStart + orderedOffsets[index]]) {
-                valueIndexes[orderedOffsets[index]] = values.getRowCount() + count;
-                gatheredRowIndexes[count++] = storedRowIndexes[index];
-            }
-        }
-        if (count > 0) {
-            gather.gatherRows(stored.data.getAdaptedColumn(column), gatheredRowIndexes, count, values);
-        }
     }
 
     @Override

@@ -1,10 +1,13 @@
 package io.livemirror.storage.table;
 
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.index.RunProber;
 import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowReader;
+import io.livemirror.storage.rowgroup.ValueGatherer;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableVersion;
 import java.util.Arrays;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowLocator {
     private final RunProber runProber = new RunProber();
+    private final ValueGatherer gatherer;
     /** (Probe index, row id) pairs that have the probe's code. */
     private final PairArray candidates;
 
@@ -36,7 +40,8 @@ final class RowLocator {
     @SuppressWarnings("UnusedVariable") // See CacheLines.
     private long touchedBits;
 
-    RowLocator(int maxProbeCount) {
+    RowLocator(int maxProbeCount, ValueGatherer gatherer) {
+        this.gatherer = gatherer;
         candidates = new PairArray(maxProbeCount);
         scratch = new long[3 * maxProbeCount];
         recentRowIds = new long[maxProbeCount];
@@ -119,13 +124,46 @@ final class RowLocator {
         int count =
                 findCandidateGroups(version.groups(), version.epochs().getLast().floorRowId());
         findCandidateRows(count);
+        int hashedCount = 0;
         for (int index = 0; index < count; index++) {
             RowGroup group = candidateGroups[index];
             int rowIndex = candidateRowIndexes[index];
             int probeIndex = candidateProbeIndexes[index];
-            if ((candidateWords[index] >>> rowIndex & ~rowIndex >>> 31) != 0
-                    && (probes.isExact(probeIndex) || probes.matchesStoredRow(probeIndex, group.getData(), rowIndex))) {
+            if ((candidateWords[index] >>> rowIndex & ~rowIndex >>> 31) == 0) {
+                continue;
+            }
+            if (probes.isExact(probeIndex)) {
                 setLocation(probeIndex, group, rowIndex, candidateRowIds[index]);
+            } else {
+                candidateGroups[hashedCount] = group;
+                candidateRowIndexes[hashedCount] = rowIndex;
+                candidateProbeIndexes[hashedCount] = probeIndex;
+                candidateRowIds[hashedCount++] = candidateRowIds[index];
+            }
+        }
+        if (hashedCount > 0) {
+            confirmCandidates(version, probes, hashedCount);
+        }
+    }
+
+    /** Compares the stored keys of the first {@code count} candidates with their probes. */
+    private void confirmCandidates(TableVersion version, KeyProbes probes, int count) {
+        RowReader[] readers = new RowReader[count];
+        int openCount = 0;
+        try {
+            for (; openCount < count; openCount++) {
+                readers[openCount] = candidateGroups[openCount].getData().openReader();
+            }
+            ColumnVector[] storedKeys = version.keyCoder().readKeys(readers, candidateRowIndexes, count, gatherer);
+            for (int index = 0; index < count; index++) {
+                int probeIndex = candidateProbeIndexes[index];
+                if (probes.matchesStoredKey(probeIndex, storedKeys, index)) {
+                    setLocation(probeIndex, candidateGroups[index], candidateRowIndexes[index], candidateRowIds[index]);
+                }
+            }
+        } finally {
+            for (int index = 0; index < openCount; index++) {
+                readers[index].close();
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.livemirror.storage.table;
 
+import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.TableStatistics;
@@ -21,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
@@ -32,6 +35,7 @@ public final class TableStore {
     private final AtomicLong sourceFileBytes;
 
     private final int id;
+    private final Map<Integer, SymbolTable> symbolsByColumnId = new ConcurrentHashMap<>();
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
     private final TableCounters counters = new TableCounters();
@@ -57,6 +61,11 @@ public final class TableStore {
 
     public int getId() {
         return id;
+    }
+
+    /** Returns the symbols that the table's last files were compressed with, which each new file updates. Thread-safe. */
+    public Map<Integer, SymbolTable> getSymbolsByColumnId() {
+        return symbolsByColumnId;
     }
 
     public TableSchema getSchema() {

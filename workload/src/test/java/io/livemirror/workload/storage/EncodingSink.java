@@ -6,7 +6,6 @@ import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.workload.driver.RowBinder;
 import io.livemirror.workload.generator.ChangeSink;
 import io.livemirror.workload.generator.ChangeType;
-import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.Table;
 import java.util.Arrays;
 import java.util.List;
@@ -28,10 +27,11 @@ final class EncodingSink implements ChangeSink {
 
     private static TableSchema createSchema(Table table) {
         List<ColumnSchema> columns = table.getColumns().stream()
-                .map(column -> new ColumnSchema(column.index(), column.name(), column.type(), column.nullable(), null))
+                .map(column ->
+                        new ColumnSchema(column.index() + 1, column.name(), column.type(), column.nullable(), null))
                 .toList();
         List<Integer> keyColumnIds =
-                table.getKeyColumns().stream().map(Column::index).toList();
+                table.getKeyColumns().stream().map(column -> column.index() + 1).toList();
         return new TableSchema(table.ordinal(), 1, "public", table.getName(), columns, keyColumnIds);
     }
 

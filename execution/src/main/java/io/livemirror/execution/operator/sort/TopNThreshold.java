@@ -77,6 +77,11 @@ final class TopNThreshold implements ValueFilter {
     }
 
     @Override
+    public boolean keepsHighestValues() {
+        return key.isDescending();
+    }
+
+    @Override
     public Bounds getBounds() {
         return bounds;
     }
