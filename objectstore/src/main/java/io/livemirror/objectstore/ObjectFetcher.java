@@ -58,7 +58,7 @@ final class ObjectFetcher implements AutoCloseable {
         return true;
     }
 
-    /** Fetches the absent chunks of a mapped object for as long as that evicts nothing that is in use. */
+    /** Fetches the absent chunks of an open object for as long as that evicts nothing that is in use. */
     void fillObject(CachedObject object) throws IOException {
         List<Range> ranges;
         do {

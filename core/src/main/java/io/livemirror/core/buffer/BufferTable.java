@@ -55,13 +55,13 @@ public class BufferTable {
         return (readSlot(index) ^ slot) >>> VERSION_SHIFT == 0;
     }
 
-    /** Records a use of a buffer, which protects it from the next sweep. Returns its address, or 0. */
+    /** Records a use of a buffer, which protects it from the next sweep. Returns its slot. */
     public long markReferenced(int index) {
         long slot = readSlot(index);
         if ((slot & REFERENCED) == 0 && getAddress(slot) != 0) {
             SLOTS.compareAndSet(slots, index, slot, slot | REFERENCED);
         }
-        return getAddress(slot);
+        return slot;
     }
 
     /** Pins a buffer and returns its address, or returns 0 if it is absent. */

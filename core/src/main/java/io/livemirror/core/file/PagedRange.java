@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
  */
 public final class PagedRange extends BufferTable {
     public static final int PAGE_BYTES = NativeMemory.OS_PAGE_BYTES;
+    public static final long NO_SLOT = 0;
 
     private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_BYTES);
     private static final int PRELOAD_BYTES = 64 << 10;
@@ -74,6 +75,16 @@ public final class PagedRange extends BufferTable {
         return readPinnedLong(offset);
     }
 
+    /**
+     * Reads through {@code slot}, unless it is {@link #NO_SLOT}. The caller checks {@link #containsRange} before all its reads,
+     * and {@link #isReadValid} after them.
+     */
+    public long readLong(long slot, long offset) {
+        return slot == NO_SLOT
+                ? readLong(offset)
+                : NativeMemory.getLong(BufferTable.getAddress(slot) + (offset & (PAGE_BYTES - 1)));
+    }
+
     private long readPinnedLong(long offset) {
         int pageIndex = getPageIndex(offset);
         int pageOffset = (int) offset & (PAGE_BYTES - 1);
@@ -98,23 +109,43 @@ public final class PagedRange extends BufferTable {
         return value;
     }
 
-    /** Returns a meaningless value that depends on what {@link #getTouchAddress} reads. */
+    /** Returns a meaningless value that depends on what {@link #referencePage} reads. */
     public long touchPageSlot(long offset) {
         return touchSlot(getPageIndex(offset));
     }
 
+    /** Records a use of the page at {@code offset}, and returns its slot. */
+    public long referencePage(long offset) {
+        return markReferenced(getPageIndex(offset));
+    }
+
     /**
-     * Records a use of the page at {@code offset}, and returns an address whose load brings that offset into the
-     * processor's cache. The address is always readable, but the value at it is meaningless.
+     * Returns an address whose load brings {@code offset} into the processor's cache. The address is always readable, but
+     * its value is meaningless unless {@link #isReadValid} holds afterwards.
      */
+    public static long getTouchAddress(long slot, long offset) {
+        long address = BufferTable.getAddress(slot);
+        return (address == 0 ? PLACEHOLDER_ADDRESS : address)
+                + Math.min((int) offset & (PAGE_BYTES - 1), PAGE_BYTES - Long.BYTES);
+    }
+
     public long getTouchAddress(long offset) {
-        long address = markReferenced(getPageIndex(offset));
-        return (address == 0 ? PLACEHOLDER_ADDRESS : address) + (offset & (PAGE_BYTES - Long.BYTES));
+        return getTouchAddress(referencePage(offset), offset);
+    }
+
+    /** Returns whether the page of {@code slot} is in the pool, and has all {@code byteCount} bytes at {@code offset}. */
+    public static boolean containsRange(long slot, long offset, long byteCount) {
+        return BufferTable.getAddress(slot) != 0 && (offset & (PAGE_BYTES - 1)) + byteCount <= PAGE_BYTES;
+    }
+
+    /** Returns whether the 8 bytes at {@code offset}, and others of its page, have been read correctly through {@code slot}. */
+    public boolean isReadValid(long slot, long offset) {
+        return containsRange(slot, offset, Long.BYTES) && isUnchanged(getPageIndex(offset), slot);
     }
 
     /** Starts reading the page at {@code offset}, unless it is in the pool. Returns whether it is not. */
     public boolean requestPage(long offset) {
-        if (markReferenced(getPageIndex(offset)) != 0) {
+        if (BufferTable.getAddress(referencePage(offset)) != 0) {
             return false;
         }
         long start = offset & -PAGE_BYTES;

@@ -28,7 +28,7 @@ public final class NodeMain {
             NativeAllocator.setReleaseThreshold(MemoryLayout.computeReleaseThresholdBytes(config.memoryBytes()));
             Node node = Node.start(config, NodeMain::haltAfter);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-            // Not earlier, because a collapse blocks the mapping of files, of which a restore maps thousands.
+            // Not earlier, because a collapse blocks new memory mappings, which would slow the start.
             Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::collapseHeap);
             LOGGER.info(
                     "Node {} {} {}",

@@ -56,8 +56,9 @@ public final class ColdRunSearch {
                     return SUSPENDED;
                 }
             } else if (entryIndex < endEntryIndex
-                    && partition.readCodeOffset(getPayload(), entryIndex) == partition.getCodeOffset(code)) {
-                return partition.readRowId(getPayload(), entryIndex++);
+                    && partition.readCodeOffset(getPayload(), PagedRange.NO_SLOT, entryIndex)
+                            == partition.getCodeOffset(code)) {
+                return partition.readRowId(getPayload(), PagedRange.NO_SLOT, entryIndex++);
             } else {
                 stage = Stage.NEXT_PARTITION;
             }
@@ -94,7 +95,7 @@ public final class ColdRunSearch {
             }
             default -> {
                 entryIndex = partition.findFirstEntry(
-                        getPayload(), entryIndex, endEntryIndex, partition.getCodeOffset(code));
+                        getPayload(), PagedRange.NO_SLOT, entryIndex, endEntryIndex, partition.getCodeOffset(code));
                 stage = Stage.ENTRY;
                 yield false;
             }

@@ -84,12 +84,13 @@ final class RunPartition {
         return entriesOffset + (long) entryIndex * (codeBytes + rowIdBytes);
     }
 
-    long readCodeOffset(PagedRange content, int entryIndex) {
-        return truncateInteger(content.readLong(getEntryOffset(entryIndex)), codeBytes);
+    /** See {@link PagedRange#readLong(long, long)} for {@code slot}. */
+    long readCodeOffset(PagedRange content, long slot, int entryIndex) {
+        return truncateInteger(content.readLong(slot, getEntryOffset(entryIndex)), codeBytes);
     }
 
-    long readRowId(PagedRange content, int entryIndex) {
-        return firstRowId + truncateInteger(content.readLong(getEntryOffset(entryIndex) + codeBytes), rowIdBytes);
+    long readRowId(PagedRange content, long slot, int entryIndex) {
+        return firstRowId + truncateInteger(content.readLong(slot, getEntryOffset(entryIndex) + codeBytes), rowIdBytes);
     }
 
     private static long truncateInteger(long word, int byteCount) {
@@ -97,12 +98,12 @@ final class RunPartition {
     }
 
     /** Returns the index of the first entry from {@code start} to {@code end} whose offset is at least {@code codeOffset}. */
-    int findFirstEntry(PagedRange content, int start, int end, long codeOffset) {
+    int findFirstEntry(PagedRange content, long slot, int start, int end, long codeOffset) {
         int low = start;
         for (int length = end - start + 1; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
             // Offsets have at most 63 bits, so the sign of their difference selects the half without a branch.
-            low += half & (int) ((readCodeOffset(content, low + half - 1) - codeOffset) >> 63);
+            low += half & (int) ((readCodeOffset(content, slot, low + half - 1) - codeOffset) >> 63);
         }
         return low;
     }

@@ -20,6 +20,11 @@ public final class RunProber {
     private int[] codeIndexes = new int[64];
     /** For each candidate, the offset in its run that the stage reads. */
     private long[] offsets = new long[64];
+
+    /** For each candidate, the slot of the page at its offset. */
+    private long[] slots = new long[64];
+
+    private PagedRange[] payloads = new PagedRange[64];
     /** A stage reads up to two addresses per candidate. */
     private long[] addresses = new long[128];
 
@@ -51,7 +56,7 @@ public final class RunProber {
         for (int runIndex = 0; runIndex < runs.length; runIndex++) {
             collectCandidates(runs[runIndex], runIndex, codes, indexes, count);
         }
-        applyFilters(runs);
+        applyFilters();
         readBucketBounds(runs, codes);
         narrowBuckets(runs, codes);
         loadBuckets(runs);
@@ -93,17 +98,23 @@ public final class RunProber {
                     run.startsAtOrBefore(partitionIndex, codes[codeIndex]);
                     partitionIndex++) {
                 long offset = run.getFilterWordOffset(partitionIndex, hashes[codeIndex]);
-                addCandidate((long) runIndex << Integer.SIZE | partitionIndex, codeIndex, offset);
+                addCandidate(
+                        (long) runIndex << Integer.SIZE | partitionIndex,
+                        codeIndex,
+                        run.getPayload(partitionIndex),
+                        offset);
             }
         }
     }
 
-    private void addCandidate(long partitionId, int codeIndex, long offset) {
+    private void addCandidate(long partitionId, int codeIndex, PagedRange payload, long offset) {
         if (candidateCount == partitionIds.length) {
             int capacity = 2 * candidateCount;
             partitionIds = Arrays.copyOf(partitionIds, capacity);
             codeIndexes = Arrays.copyOf(codeIndexes, capacity);
             offsets = Arrays.copyOf(offsets, capacity);
+            payloads = Arrays.copyOf(payloads, capacity);
+            slots = new long[capacity];
             addresses = new long[2 * capacity];
             values = new long[2 * capacity];
             bucketBounds = new int[capacity];
@@ -112,41 +123,42 @@ public final class RunProber {
         }
         partitionIds[candidateCount] = partitionId;
         codeIndexes[candidateCount] = codeIndex;
+        payloads[candidateCount] = payload;
         offsets[candidateCount++] = offset;
     }
 
-    private RunPartition getPartition(IndexRun[] runs, int candidateIndex) {
-        long partitionId = partitionIds[candidateIndex];
-        return runs[(int) (partitionId >>> Integer.SIZE)].getPartitions()[(int) partitionId];
+    private IndexRun getRun(IndexRun[] runs, int candidateIndex) {
+        return runs[(int) (partitionIds[candidateIndex] >>> Integer.SIZE)];
     }
 
-    private PagedRange getPayload(IndexRun[] runs, int candidateIndex) {
-        long partitionId = partitionIds[candidateIndex];
-        return runs[(int) (partitionId >>> Integer.SIZE)].getPayload((int) partitionId);
+    private RunPartition getPartition(IndexRun[] runs, int candidateIndex) {
+        return getRun(runs, candidateIndex).getPartitions()[(int) partitionIds[candidateIndex]];
     }
 
     /** Reads the value at each candidate's offset. */
-    private void readValues(IndexRun[] runs) {
-        touchPageSlots(runs);
+    private void readValues() {
+        referencePages();
+        CacheLines.loadAddresses(addresses, candidateCount, values);
         for (int index = 0; index < candidateCount; index++) {
-            addresses[index] = getPayload(runs, index).getTouchAddress(offsets[index]);
-        }
-        CacheLines.loadAddresses(addresses, candidateCount, addresses);
-        for (int index = 0; index < candidateCount; index++) {
-            values[index] = getPayload(runs, index).readLong(offsets[index]);
+            if (!payloads[index].isReadValid(slots[index], offsets[index])) {
+                values[index] = payloads[index].readLong(offsets[index]);
+            }
         }
     }
 
-    private void touchPageSlots(IndexRun[] runs) {
-        long bits = 0;
+    /** Stores the slot and the address of each candidate's offset. */
+    private void referencePages() {
         for (int index = 0; index < candidateCount; index++) {
-            bits += getPayload(runs, index).touchPageSlot(offsets[index]);
+            slots[index] = payloads[index].touchPageSlot(offsets[index]);
         }
-        touchedBits = bits;
+        for (int index = 0; index < candidateCount; index++) {
+            slots[index] = payloads[index].referencePage(offsets[index]);
+            addresses[index] = PagedRange.getTouchAddress(slots[index], offsets[index]);
+        }
     }
 
-    private void applyFilters(IndexRun[] runs) {
-        readValues(runs);
+    private void applyFilters() {
+        readValues();
         int keptCount = 0;
         for (int index = 0; index < candidateCount; index++) {
             long missingBits = filterMasks[codeIndexes[index]] & ~values[index];
@@ -164,8 +176,9 @@ public final class RunProber {
         for (int index = 0; index < candidateCount; index++) {
             RunPartition partition = getPartition(runs, index);
             offsets[index] = partition.getDirectoryOffset(partition.getBucket(codes[codeIndexes[index]]));
+            payloads[index] = getRun(runs, index).getPayload((int) partitionIds[index]);
         }
-        readValues(runs);
+        readValues();
     }
 
     /** Skewed keys fill some buckets with thousands of entries, so the searches of those advance together. */
@@ -179,15 +192,16 @@ public final class RunProber {
         for (int count = selectLongRanges(candidateCount); count > 0; count = selectLongRanges(count)) {
             for (int position = 0; position < count; position++) {
                 int index = longRangeIndexes[position];
-                addresses[position] = getPayload(runs, index)
-                        .getTouchAddress(getPartition(runs, index).getEntryOffset(getMiddleEntryIndex(index)));
+                addresses[position] = payloads[index].getTouchAddress(
+                        getPartition(runs, index).getEntryOffset(getMiddleEntryIndex(index)));
             }
             CacheLines.loadAddresses(addresses, count, values);
             for (int position = 0; position < count; position++) {
                 int index = longRangeIndexes[position];
                 RunPartition partition = getPartition(runs, index);
-                long difference = partition.readCodeOffset(getPayload(runs, index), getMiddleEntryIndex(index))
-                        - partition.getCodeOffset(codes[codeIndexes[index]]);
+                long difference =
+                        partition.readCodeOffset(payloads[index], PagedRange.NO_SLOT, getMiddleEntryIndex(index))
+                                - partition.getCodeOffset(codes[codeIndexes[index]]);
                 int half = rangeLengths[index] >>> 1;
                 bucketBounds[index] += half & (int) (difference >> 63);
                 rangeLengths[index] -= half;
@@ -215,29 +229,43 @@ public final class RunProber {
         for (int index = 0; index < candidateCount; index++) {
             offsets[index] = getPartition(runs, index).getEntryOffset(bucketBounds[index] & 0xFFFF);
         }
-        touchPageSlots(runs);
+        referencePages();
         for (int index = 0; index < candidateCount; index++) {
-            RunPartition partition = getPartition(runs, index);
-            int start = bucketBounds[index] & 0xFFFF;
-            PagedRange payload = getPayload(runs, index);
-            addresses[2 * index] = payload.getTouchAddress(offsets[index]);
-            addresses[2 * index + 1] = payload.getTouchAddress(partition.getEntryOffset(start + rangeLengths[index]));
+            long lastOffset =
+                    getPartition(runs, index).getEntryOffset((bucketBounds[index] & 0xFFFF) + rangeLengths[index]);
+            addresses[candidateCount + index] = payloads[index].getTouchAddress(lastOffset);
         }
         CacheLines.loadAddresses(addresses, 2 * candidateCount, values);
     }
 
+    /** A bucket in one page is searched through that page's slot, which is then checked once. */
     private void collectMatches(IndexRun[] runs, long[] codes, PairArray matches) {
         for (int index = 0; index < candidateCount; index++) {
             RunPartition partition = getPartition(runs, index);
             long codeOffset = partition.getCodeOffset(codes[codeIndexes[index]]);
-            int start = bucketBounds[index] & 0xFFFF;
-            int end = bucketBounds[index] >>> Short.SIZE;
-            PagedRange payload = getPayload(runs, index);
-            for (int entryIndex = partition.findFirstEntry(payload, start, start + rangeLengths[index], codeOffset);
-                    entryIndex < end && partition.readCodeOffset(payload, entryIndex) == codeOffset;
-                    entryIndex++) {
-                matches.addPair(codeIndexes[index], partition.readRowId(payload, entryIndex));
+            long byteCount = partition.getEntryOffset(bucketBounds[index] >>> Short.SIZE) + Long.BYTES - offsets[index];
+            if (PagedRange.containsRange(slots[index], offsets[index], byteCount)) {
+                int previousCount = matches.getSize();
+                searchBucket(index, partition, slots[index], codeOffset, matches);
+                if (payloads[index].isReadValid(slots[index], offsets[index])) {
+                    continue;
+                }
+                matches.truncatePairs(previousCount);
             }
+            searchBucket(index, partition, PagedRange.NO_SLOT, codeOffset, matches);
+        }
+    }
+
+    private void searchBucket(
+            int candidateIndex, RunPartition partition, long slot, long codeOffset, PairArray matches) {
+        PagedRange payload = payloads[candidateIndex];
+        int start = bucketBounds[candidateIndex] & 0xFFFF;
+        int end = bucketBounds[candidateIndex] >>> Short.SIZE;
+        for (int entryIndex = partition.findFirstEntry(
+                        payload, slot, start, start + rangeLengths[candidateIndex], codeOffset);
+                entryIndex < end && partition.readCodeOffset(payload, slot, entryIndex) == codeOffset;
+                entryIndex++) {
+            matches.addPair(codeIndexes[candidateIndex], partition.readRowId(payload, slot, entryIndex));
         }
     }
 }

@@ -43,6 +43,10 @@ public final class PairArray {
         size = 0;
     }
 
+    public void truncatePairs(int keptCount) {
+        size = keptCount;
+    }
+
     /** Sorts by signed key. It makes passes only over the bits in which the keys differ. */
     public void sortByKey() {
         long minimum = Long.MAX_VALUE;
