@@ -117,13 +117,17 @@ public final class TableStore {
                 + current.runs().length
                 + recentKeys.touchArrayLengths()
                 + current.groups().touchArrayLengths()
-                + timeline.touchTail()
+                + timeline.touchFields()
+                + tracker.getDeletions().touchFields()
                 + (last == null ? 0 : last.getData().getSchemaVersion());
     }
 
     /** Returns a meaningless value that depends on the arrays that the lookup of any key searches. */
     long touchArrays() {
-        return recentKeys.touchDirectory() + version.groups().touchBounds();
+        return recentKeys.touchDirectory()
+                + version.groups().touchBounds()
+                + timeline.touchTail()
+                + tracker.getDeletions().touchTail();
     }
 
     /** Sets whether maintenance has yet to learn of a change, and returns the previous value. */
