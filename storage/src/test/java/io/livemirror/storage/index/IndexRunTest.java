@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -132,6 +134,32 @@ class IndexRunTest {
                             .sorted()
                             .boxed()
                             .toList());
+        }
+    }
+
+    @Test
+    void findsEveryEntryWhileAnotherThreadReusesThePagesMemory(@TempDir Path directory) throws IOException {
+        try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
+                IndexRun run = writeRun(spills, Codes.RANDOM, 0)) {
+            Runnable lookups = () -> {
+                RunProber prober = new RunProber();
+                int batchSize = 50;
+                for (long firstIndex = 0; firstIndex < RUN_ROW_COUNT; firstIndex += batchSize) {
+                    PairArray matches = new PairArray(batchSize);
+                    long[] probes = LongStream.range(firstIndex, firstIndex + batchSize)
+                            .map(Codes.RANDOM.function)
+                            .toArray();
+                    prober.findEntries(
+                            new IndexRun[] {run}, probes, Vectors.createRange(0, batchSize), batchSize, matches);
+                    assertThat(matches.getSize()).isEqualTo(batchSize);
+                    for (int index = 0; index < batchSize; index++) {
+                        assertThat(matches.getValue(index)).isEqualTo(FIRST_ROW_ID + firstIndex + index);
+                    }
+                }
+            };
+            CompletableFuture<Void> other = CompletableFuture.runAsync(lookups);
+            lookups.run();
+            other.join();
         }
     }
 
