@@ -75,6 +75,10 @@ class TpchTest {
                                 SourceWriter::insert);
                     });
             compareQueries(databases);
+            if (nodeCount > 1) {
+                Sql.execute(databases.livemirror, "SET exchange_min_rows = 0");
+                compareQueries(databases);
+            }
         }
     }
 
