@@ -1,5 +1,15 @@
 package io.livemirror.sql.planner;
 
+import io.livemirror.execution.plan.PlanNode.TopN;
+import io.livemirror.execution.plan.PlanNode.UnionAll;
+import io.livemirror.execution.plan.PlanNode.Window;
+import io.livemirror.execution.plan.PlanNode.SetOperation;
+import io.livemirror.execution.plan.PlanNode.Limit;
+import io.livemirror.execution.plan.PlanNode.Exchange;
+import io.livemirror.execution.plan.PlanNode.Broadcast;
+import io.livemirror.execution.plan.PlanNode.BindReferences;
+import io.livemirror.execution.plan.PlanNode.Filter;
+import io.livemirror.execution.plan.PlanNode.Gather;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.execution.plan.PlanNode;
@@ -35,6 +45,7 @@ class PlanShapeTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SELECT _source, sum(weight) FROM parcel GROUP BY 1 | Gather(SINGLE(parcel))
             SELECT order_id, sum(weight) FROM parcel GROUP BY 1 | Gather(FINAL(Exchange(PARTIAL(parcel))))
+            SELECT order_id FROM orders EXCEPT SELECT order_id FROM parcel | Gather(SetOperation(Exchange(orders), Exchange(parcel)))
             SELECT name, count(*) FROM hub GROUP BY 1 | FINAL(Gather(PARTIAL(hub)))
             SELECT sum(weight) OVER (PARTITION BY hub_id) FROM parcel | Gather(Window(Exchange(parcel)))
             SELECT order_id, array_agg(channel) FROM parcel JOIN orders USING (order_id) GROUP BY 1 | Gather(SINGLE(INNER(Exchange(parcel), Exchange(orders))))
