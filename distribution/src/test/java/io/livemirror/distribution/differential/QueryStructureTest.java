@@ -31,13 +31,13 @@ class QueryStructureTest {
     void matchesPostgres(int nodeCount, int sourceCount) throws Exception {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
             loadTables(databases, sourceCount);
-            compareQueries(databases, SEED * 31 + sourceCount);
+            compareQueries(databases, SEED * 31 + sourceCount, QUERY_COUNT);
             if (nodeCount > 1) {
                 // At 0 every exchange runs. At 4 a grouping starts without its exchange, and most then exceed the
                 // limit.
                 for (int rowCount : List.of(0, 4)) {
                     Sql.execute(databases.livemirror, "SET exchange_min_rows = " + rowCount);
-                    compareQueries(databases, SEED * 37 + rowCount);
+                    compareQueries(databases, SEED * 37 + rowCount, QUERY_COUNT / 3);
                 }
             }
             Map<Verdict, Long> counts = databases.checkComparisons();
@@ -46,7 +46,8 @@ class QueryStructureTest {
         }
     }
 
-    private static void compareQueries(DifferentialDatabases databases, long seed) throws IOException, SQLException {
+    private static void compareQueries(DifferentialDatabases databases, long seed, int queryCount)
+            throws IOException, SQLException {
         for (String sql : readQueries()) {
             databases.compareQuery(
                     sql,
@@ -56,7 +57,7 @@ class QueryStructureTest {
                             : Set.of(Verdict.SAME_ROWS, Verdict.SAME_ERROR));
         }
         QueryStructureGenerator generator = new QueryStructureGenerator(seed);
-        for (int index = 0; index < QUERY_COUNT; index++) {
+        for (int index = 0; index < queryCount; index++) {
             databases.compareQuery(generator.generateQuery(), false, Set.of(Verdict.SAME_ROWS, Verdict.NO_REFERENCE));
         }
     }

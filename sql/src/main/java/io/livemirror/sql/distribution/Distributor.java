@@ -1,6 +1,5 @@
 package io.livemirror.sql.distribution;
 
-import java.util.stream.IntStream;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -110,7 +110,9 @@ public final class Distributor {
                         node.getInput().getInput(), input -> LogicalNode.of(distinct, LogicalNode.of(sort, input)));
             case Join join when !node.isDependentJoin() -> placeJoin(join, node.getInput(), node.getSecondInput());
             case SetOperation operation ->
-                placeSetOperation(node, operation,
+                placeSetOperation(
+                        node,
+                        operation,
                         node.getInputs().stream().map(this::placeNode).toList());
             case With with -> {
                 estimator.recordCommonTable(with, node.getInput());
@@ -234,22 +236,34 @@ public final class Distributor {
                     NodeKeys.NONE,
                     inputs);
         }
-        if (inputs.stream().allMatch(RowDistribution::isDistributed) && node.getInputs().stream().anyMatch(this::isLarge) && hasEqualHashes(operation)) {
-List<LogicalNode> exchanged = IntStream.range(0, inputs.size()).mapToObj(index -> LogicalNode.of(new Exchange(operation.inputValues().get(index), List.of(), 0, 0), inputs.get(index).plan())).toList();
-return RowDistribution.ofDistributed(new LogicalNode(operation, exchanged), List.of(), NodeKeys.NONE, inputs);
-}
-return RowDistribution.ofGateway(
+        if (inputs.stream().allMatch(RowDistribution::isDistributed)
+                && node.getInputs().stream().anyMatch(this::isLarge)
+                && hasEqualHashes(operation)) {
+            List<LogicalNode> exchanged = IntStream.range(0, inputs.size())
+                    .mapToObj(index -> LogicalNode.of(
+                            new Exchange(operation.inputValues().get(index), List.of(), 0, 0),
+                            inputs.get(index).plan()))
+                    .toList();
+            return RowDistribution.ofDistributed(
+                    new LogicalNode(operation, exchanged), List.of(), NodeKeys.NONE, inputs);
+        }
+        return RowDistribution.ofGateway(
                 new LogicalNode(operation, inputs.stream().map(this::gatherRows).toList()));
     }
 
     /** Each input is hashed by its own types, and computes its values again after the exchange. */
-private static boolean hasEqualHashes(SetOperation operation) {
-return !operation.columns().isEmpty()
-&& operation.inputValues().stream().map(values -> values.stream().map(Expression::type).toList()).distinct().count() == 1
-&& OperatorRewriter.getExpressions(operation).stream().noneMatch(ExpressionProperties::isVolatile);
-}
+    private static boolean hasEqualHashes(SetOperation operation) {
+        return !operation.columns().isEmpty()
+                && operation.inputValues().stream()
+                                .map(values ->
+                                        values.stream().map(Expression::type).toList())
+                                .distinct()
+                                .count()
+                        == 1
+                && OperatorRewriter.getExpressions(operation).stream().noneMatch(ExpressionProperties::isVolatile);
+    }
 
-private RowDistribution placeJoin(Join join, LogicalNode leftInput, LogicalNode rightInput) {
+    private RowDistribution placeJoin(Join join, LogicalNode leftInput, LogicalNode rightInput) {
         RowDistribution left = placeNode(leftInput);
         RowDistribution right = placeNode(rightInput);
         boolean isJoinedOnSource = left.sourceKeys().stream()

@@ -1,15 +1,5 @@
 package io.livemirror.sql.planner;
 
-import io.livemirror.execution.plan.PlanNode.TopN;
-import io.livemirror.execution.plan.PlanNode.UnionAll;
-import io.livemirror.execution.plan.PlanNode.Window;
-import io.livemirror.execution.plan.PlanNode.SetOperation;
-import io.livemirror.execution.plan.PlanNode.Limit;
-import io.livemirror.execution.plan.PlanNode.Exchange;
-import io.livemirror.execution.plan.PlanNode.Broadcast;
-import io.livemirror.execution.plan.PlanNode.BindReferences;
-import io.livemirror.execution.plan.PlanNode.Filter;
-import io.livemirror.execution.plan.PlanNode.Gather;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.execution.plan.PlanNode;

@@ -2,6 +2,7 @@ package io.livemirror.execution.operator.join;
 
 import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.ValueFilter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class JoinIndex {
 
     private final long[] codes;
     private final KeySet keySet;
+    private final KeySet probedSet;
     private final int[] wordRanks;
     // Both hold a row index plus 1, so that a new array is empty.
     private final int[] slots;
@@ -30,6 +32,7 @@ final class JoinIndex {
     JoinIndex(long[] codes, boolean @Nullable [] excluded, int rowCount, OperatorContext context) {
         this.codes = codes;
         keySet = KeySet.build(codes, excluded, rowCount, context);
+        probedSet = keySet.withNewSample();
         wordRanks = new int[keySet.isExact() ? keySet.getWords().length : 0];
         int distinctCount = 0;
         for (int wordIndex = 0; wordIndex < wordRanks.length; wordIndex++) {
@@ -64,7 +67,7 @@ final class JoinIndex {
 
     /** Writes each probe row that has a chain, in ascending order, and the chain's first row. Returns their count. */
     int findChains(long[] probeCodes, boolean @Nullable [] excluded, int count, int[] probeRows, int[] buildRows) {
-        int candidateCount = keySet.selectMembers(probeCodes, count, probeRows);
+        int candidateCount = selectCandidates(probeCodes, count, probeRows);
         if (keySet.isExact()) {
             findRankedRows(probeCodes, probeRows, candidateCount, buildRows);
             if (excluded == null) {
@@ -82,6 +85,18 @@ final class JoinIndex {
             chainCount += buildRow == NO_ROW || (excluded != null && excluded[probeRow]) ? 0 : 1;
         }
         return chainCount;
+    }
+
+    /** Skips a Bloom filter that most rows pass, as they do once a scan has applied it. */
+    private int selectCandidates(long[] probeCodes, int count, int[] probeRows) {
+        ValueFilter.MemberTest test = keySet.isExact() ? keySet::selectMembers : probedSet.findMemberTest();
+        if (test != null) {
+            return test.filterValues(probeCodes, count, probeRows);
+        }
+        for (int row = 0; row < count; row++) {
+            probeRows[row] = row;
+        }
+        return count;
     }
 
     private void findRankedRows(long[] probeCodes, int[] probeRows, int count, int[] buildRows) {

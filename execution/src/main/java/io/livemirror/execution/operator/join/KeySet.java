@@ -105,6 +105,11 @@ public final class KeySet implements ValueFilter {
         return testedCount < SAMPLED_VALUE_COUNT || acceptedCount < testedCount / 4 * 3 ? this::filterValues : null;
     }
 
+    /** Returns the same keys, with a separate count of how many values pass. */
+    KeySet withNewSample() {
+        return new KeySet(minimum, maximum, isExact, words);
+    }
+
     long getMinimum() {
         return minimum;
     }
