@@ -92,10 +92,11 @@ public final class RowGroup {
 
     private static RowGroup matchLiveRows(FileData file, RangeObject object, long timestamp, List<RowGroup> sources) {
         long[] liveBits = new long[Bitmaps.countWords(file.getRowCount())];
+        RowIdMap fileRowIds = file.getRowIds().prepareLookups(file.getRowCount());
         for (RowGroup source : sources) {
             int[] rowIndexes = source.listUndeletedRows(timestamp, object.firstRowId(), object.endRowId());
             for (long rowId : source.rowIds.getRowIds(rowIndexes)) {
-                int rowIndex = file.getRowIds().findRowIndex(rowId);
+                int rowIndex = fileRowIds.findRowIndex(rowId);
                 if (rowIndex < 0) {
                     throw new IllegalStateException("%s lacks rowId=%d, which this replica has at timestamp=%d"
                             .formatted(object, rowId, timestamp));
@@ -120,8 +121,10 @@ public final class RowGroup {
         PairArray deletions = new PairArray(64);
         for (RowGroup source : sources) {
             try (HistorySnapshot entries = source.chain.openSnapshot()) {
+                long entryCount = entries.countNewerEntries(afterTimestamp);
+                RowIdMap sourceRowIds = source.rowIds.prepareLookups(entryCount * RowIdMap.READS_PER_SEARCH);
                 entries.forEachEntry(afterTimestamp, throughTimestamp, (timestamp, rowIndex) -> {
-                    long rowId = source.rowIds.getRowId((int) rowIndex);
+                    long rowId = sourceRowIds.getRowId((int) rowIndex);
                     if (rowId >= firstRowId && rowId < endRowId) {
                         deletions.addPair(timestamp, rowIds.findRowIndex(rowId));
                     }

@@ -5,6 +5,7 @@ import io.livemirror.core.file.PagedRange;
 import io.livemirror.storage.memory.PageLoader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * no space if they are consecutive, two bits per id in their range if they are dense, and one long per row otherwise.
  */
 public final class RowIdMap {
+    /** About how many words {@link #getRowId} reads. */
+    static final int READS_PER_SEARCH = 16;
+
     private static final int IDS_PER_WORD_SHIFT = 5;
     private static final int HEADER_LONG_COUNT = 3;
     /** Gives {@link #getTouchAddress} something to return for consecutive ids. */
@@ -24,6 +28,9 @@ public final class RowIdMap {
     private final int rowCount;
     private final @Nullable PagedRange content;
     private final int wordCount;
+
+    /** Present only in the result of {@link #prepareLookups}. */
+    private long @Nullable [] heapWords;
 
     /** The ordinals are stored in data files. */
     private enum Layout {
@@ -103,8 +110,22 @@ public final class RowIdMap {
         return (HEADER_LONG_COUNT + wordIndex) * Long.BYTES;
     }
 
+    /** Returns a map for one thread, which has the words on the heap if {@code readCount} reads repay the copy. */
+    RowIdMap prepareLookups(long readCount) {
+        if (content == null || readCount < wordCount) {
+            return this;
+        }
+        long[] words = new long[wordCount];
+        Arrays.setAll(words, this::readWord);
+        RowIdMap copy = new RowIdMap(layout, firstRowId, rowCount, content);
+        copy.heapWords = words;
+        return copy;
+    }
+
     private long readWord(long wordIndex) {
-        return Objects.requireNonNull(content).readLong(getWordOffset(wordIndex));
+        return heapWords != null
+                ? heapWords[(int) wordIndex]
+                : Objects.requireNonNull(content).readLong(getWordOffset(wordIndex));
     }
 
     /** Returns the index of the row with {@code rowId}, or -1. */
@@ -187,7 +208,10 @@ public final class RowIdMap {
     public long getRowId(int rowIndex) {
         return switch (layout) {
             case CONSECUTIVE -> firstRowId + rowIndex;
-            case RANKED_BITMAP -> selectRowId(findLastWord(Integer.SIZE, rowIndex), rowIndex);
+            case RANKED_BITMAP -> {
+                int wordIndex = findLastWord(Integer.SIZE, rowIndex);
+                yield selectRowId(wordIndex, readWord(wordIndex), rowIndex);
+            }
             case SORTED_ARRAY -> readWord(rowIndex);
         };
     }
@@ -195,13 +219,16 @@ public final class RowIdMap {
     /** Returns the ids of the ascending {@code rowIndexes}. */
     public long[] getRowIds(int[] rowIndexes) {
         long[] rowIds = new long[rowIndexes.length];
-        int wordIndex = 0;
+        int wordIndex = -1;
+        long word = 0;
+        int wordEndRowIndex = 0;
         for (int index = 0; index < rowIds.length; index++) {
             if (layout == Layout.RANKED_BITMAP) {
-                while (wordIndex + 1 < wordCount && readWord(wordIndex + 1) >>> Integer.SIZE <= rowIndexes[index]) {
-                    wordIndex++;
+                while (wordEndRowIndex <= rowIndexes[index]) {
+                    word = readWord(++wordIndex);
+                    wordEndRowIndex = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word);
                 }
-                rowIds[index] = selectRowId(wordIndex, rowIndexes[index]);
+                rowIds[index] = selectRowId(wordIndex, word, rowIndexes[index]);
             } else {
                 rowIds[index] = getRowId(rowIndexes[index]);
             }
@@ -209,8 +236,7 @@ public final class RowIdMap {
         return rowIds;
     }
 
-    private long selectRowId(int wordIndex, int rowIndex) {
-        long word = readWord(wordIndex);
+    private long selectRowId(int wordIndex, long word, int rowIndex) {
         int selectedBit = Integer.expand(1 << (rowIndex - (int) (word >>> Integer.SIZE)), (int) word);
         return firstRowId + ((long) wordIndex << IDS_PER_WORD_SHIFT) + Integer.numberOfTrailingZeros(selectedBit);
     }
