@@ -61,6 +61,10 @@ column also has the byte bounds on slices, which arrived at the same time.
 | A partial update, at first | 40 µs | 79 µs |
 | With a bound per row group in place of measuring each row | 38 µs | 41 µs |
 
+Later runs had three processes side by side on four shared cores, where 0.2.0 took 430 to 463 ns. Checking a page's slot once
+per bucket, and not at each step of its search, took replay from 557–587 to 532–558 ns. Loading the tail of a table's deletion
+log before its batch saved another 14 to 37 ns.
+
 Replay is still slower than with mappings. A profile attributes about half of the difference to the slot of each page, which is
 one more cache miss per filter, directory, entry and row id word.
 
@@ -87,3 +91,9 @@ Three cold scans of 150 million rows on another such machine, after dropping the
 
 The first guess, 512 KiB, gave half of the bandwidth, because a buffered read also allocates its pages while it counts as
 in flight. The bound is 6 × 256 KiB, between the last two rows.
+
+## Beyond memory
+
+The run in [the manual](../docs/buffer-pool.md#measurements) held its rate under eight cold scans, but p99 lag is above 50 ms with
+them. It was stopped while it checked its answers, so it has no verdict on those. The figures for S3 count the node's network
+bytes, which include the background fill of the cache.

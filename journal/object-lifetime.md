@@ -46,7 +46,7 @@ of time, but it decides only that a replica restores again: the checkpoint and t
 - A dropped source's first pass met the other replica before that had closed its store, and the next came 12 s later. Those
   passes now start 100 ms apart.
 
-With the check that stops a damaged uploader removed, 21 of 300 seeds fail, the first of them seed 0.
+With the check that stops a damaged uploader removed, 20 of 300 seeds lose rows, the first of them seed 0.
 
 ## A damaged manifest
 
