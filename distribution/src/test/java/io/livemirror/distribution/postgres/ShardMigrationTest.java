@@ -95,7 +95,9 @@ class ShardMigrationTest extends TwoShardTestBase {
     @Test
     void columnIsReplacedWithoutALoadInTheMiddleOfATransaction() throws Exception {
         runWithoutLoads(() -> {
-            shard.execute("ALTER TABLE item ADD cents int", "UPDATE item SET cents = amount * 100");
+            shard.execute(
+                    "ALTER TABLE item ADD cents int",
+                    "UPDATE item SET cents = amount * 100; UPDATE person SET id = id");
             assertEqualNow(shard, "TABLE item");
             shard.execute(
                     "UPDATE item SET cents = 1 WHERE id = 1",

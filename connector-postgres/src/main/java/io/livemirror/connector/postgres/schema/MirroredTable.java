@@ -140,7 +140,7 @@ final class MirroredTable {
                         || (isNewlyNamed(columnId)
                                 && !name.equals(followedName)
                                 && findFormerColumnId(name) != columnId)
-                        || bound.stream().noneMatch(other -> other.name().equals(followedName))) {
+|| isNameReused(columnId, followedName) || bound.stream().noneMatch(other -> other.name().equals(followedName))) {
                     hideColumn(column);
                     newNames.put(columnId, name);
                 }
@@ -170,6 +170,12 @@ final class MirroredTable {
             editor.renameColumn(HiddenColumns.formatName(columnId), name);
             origin.sourceColumnNames.put(columnId, name);
         }
+    }
+
+    /** Returns whether the reconciling source fills the column, but has another column with {@code name}. */
+    private boolean isNameReused(int columnId, String name) {
+        TableBinding binding = Objects.requireNonNull(origin.bindings.get(sourceId));
+        return binding.findColumn(columnId) != null && binding.findColumnId(name) != 0 && binding.findColumnId(name) != columnId;
     }
 
     private boolean isNewlyNamed(int columnId) {

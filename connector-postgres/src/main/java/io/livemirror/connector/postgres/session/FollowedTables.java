@@ -64,7 +64,7 @@ final class FollowedTables {
     private long heartbeatLsn = -1;
     private long transactionMicros;
     private long latestMicros;
-    /** No lower than the timestamp of any committed transaction, or 0 until that is known. */
+    /** No lower than the timestamp of any committed transaction. */
     private long committedMicros;
 
     private long nextPurgeLsn = Long.MAX_VALUE;
@@ -79,6 +79,8 @@ final class FollowedTables {
         this.identity = identity;
         purger = new RowPurger(context, this);
         heartbeatMicros = log.getTimestamp();
+        // The watermark is just before a transaction that no heartbeat has followed.
+        committedMicros = heartbeatMicros + 1;
         hasUnwrittenState = savedState == null || !savedState.identity().equals(identity);
         if (savedState != null) {
             savedState.tables().forEach((name, mapping) -> tablesByName.put(name, new FollowedTable(mapping)));
@@ -157,10 +159,6 @@ final class FollowedTables {
     void advanceTo(long lsn, long micros) {
         streamLsn = lsn;
         transactionMicros = micros;
-        if (latestMicros == 0) {
-            // An earlier session can have saved transactions after its last heartbeat.
-            committedMicros = micros - 1;
-        }
         if (lsn >= nextPurgeLsn) {
             tablesByName.values().stream()
                     .filter(table -> !table.mapping.purges().isEmpty())
@@ -189,8 +187,7 @@ final class FollowedTables {
         if (table.changeLsn <= heartbeatLsn) {
             return true;
         }
-        if (committedMicros == 0
-                || (log.isInTransaction() && (table.changeLsn > streamLsn || committedMicros >= transactionMicros))) {
+        if (log.isInTransaction() && (table.changeLsn > streamLsn || committedMicros >= transactionMicros)) {
             return false;
         }
         if (log.isInTransaction()) {
@@ -293,7 +290,7 @@ final class FollowedTables {
             stateId = context.store().writeState(new MappingState(identity, getMappings()), stateId);
             hasUnwrittenState = false;
         }
-        if (log.isInTransaction() && latestMicros != 0) {
+        if (log.isInTransaction()) {
             committedMicros = getNextMicros();
         }
         log.commit(new SenderPosition(lsn, stateId));

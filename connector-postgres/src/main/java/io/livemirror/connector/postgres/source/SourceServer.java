@@ -107,6 +107,7 @@ public final class SourceServer {
         all.putAll(properties);
         all.setProperty("socketTimeout", Integer.toString(purpose == Purpose.BULK ? 0 : SOCKET_TIMEOUT_SECONDS));
         if (purpose == Purpose.REPLICATION) {
+            all.setProperty("socketFactory", BatchingSocket.Factory.class.getName());
             all.setProperty("replication", "database");
             all.setProperty("allowEncodingChanges", "true");
             all.setProperty("preferQueryMode", "simple");
