@@ -58,5 +58,8 @@ evaluates them, in one query for the changes up to the next heartbeat.
 - An unlogged inheritance child was taken for a rotated partition, and its rows were removed without an error.
 - A shard that added a column after the others had renamed it got a column of its own, and each side showed NULL for the
   other's values. Former names now match.
+- A shard that renamed a table and created another of its name in one step took the wrong mirrored table.
+- A column that was added, written, dropped and added again between two readings had the same shape in the stream, so the
+  first one's values stayed. This was first mistaken for a race, until the same seed failed again.
 - A name that a shard used only between two readings cannot be traced. Dropping `a`, adding `a` and renaming it to `b`
   looks like dropping `a` and adding `b`, and the checker accepts both.

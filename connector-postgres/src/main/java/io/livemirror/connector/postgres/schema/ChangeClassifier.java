@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,9 @@ final class ChangeClassifier {
             if (old == null && current.hierarchy().localColumnNames().contains(column.name())) {
                 return "a child has values of its own in the new column \"" + column.name() + "\"";
             }
+            if (old == null && mayHaveHadPredecessor(column)) {
+                return "the stream may not tell the new column \"" + column.name() + "\" from a dropped one";
+            }
             if (old != null && !keepsValues(old, column)) {
                 return "the type or the generation of column \"" + column.name() + "\" changed";
             }
@@ -106,6 +110,19 @@ final class ChangeClassifier {
         removedRanges.forEach((range, condition) ->
                 ranges.add(new RemovedRange(range, condition, sizes.lsn(), hasSuccessor(range), fromMicros)));
         return ranges;
+    }
+
+    /** Returns whether a dropped column can have had the name, type and position of {@code added} between the readings. */
+    private boolean mayHaveHadPredecessor(PublishedColumn added) {
+        int oldMaxNumber = previous.maxColumnNumber();
+        if (oldMaxNumber > 0
+                && IntStream.range(oldMaxNumber + 1, added.number())
+                        .anyMatch(number -> current.findColumn(number) == null)) {
+            return true;
+        }
+        return previous.columns().reversed().stream()
+                .takeWhile(column -> current.findColumn(column.number()) == null)
+                .anyMatch(column -> column.typeOid() == added.typeOid());
     }
 
     private static Set<Integer> listKeyNumbers(PublishedTable table) {

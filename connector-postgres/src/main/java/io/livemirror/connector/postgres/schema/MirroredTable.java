@@ -140,7 +140,8 @@ final class MirroredTable {
                         || (isNewlyNamed(columnId)
                                 && !name.equals(followedName)
                                 && findFormerColumnId(name) != columnId)
-|| isNameReused(columnId, followedName) || bound.stream().noneMatch(other -> other.name().equals(followedName))) {
+                        || isNameReused(columnId, followedName)
+                        || bound.stream().noneMatch(other -> other.name().equals(followedName))) {
                     hideColumn(column);
                     newNames.put(columnId, name);
                 }
@@ -175,7 +176,9 @@ final class MirroredTable {
     /** Returns whether the reconciling source fills the column, but has another column with {@code name}. */
     private boolean isNameReused(int columnId, String name) {
         TableBinding binding = Objects.requireNonNull(origin.bindings.get(sourceId));
-        return binding.findColumn(columnId) != null && binding.findColumnId(name) != 0 && binding.findColumnId(name) != columnId;
+        return binding.findColumn(columnId) != null
+                && binding.findColumnId(name) != 0
+                && binding.findColumnId(name) != columnId;
     }
 
     private boolean isNewlyNamed(int columnId) {

@@ -138,7 +138,8 @@ final class HierarchyReader {
                                 .collect(Collectors.toSet()),
                         rows.stream()
                                 .flatMap(row -> row.localColumnNames.stream())
-                                .collect(Collectors.toSet())));
+                                .collect(Collectors.toSet())),
+                root.maxColumnNumber());
     }
 
     private @Nullable PublishedTable findStreamed(Row row) {

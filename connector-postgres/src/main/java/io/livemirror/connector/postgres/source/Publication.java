@@ -52,7 +52,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
      * numbers the files of the table and an index consecutively, whereas a rewrite creates two types in between.
      */
     private static final String TABLES_QUERY = PUBLISHED_RELATIONS + """
-            SELECT c.oid::int4, n.nspname, c.relname, c.relkind = 'p' AS is_partitioned, l.filter_oid::int8, c.relreplident, is_top,
+            SELECT c.oid::int4, n.nspname, c.relname, c.relkind = 'p' AS is_partitioned, l.filter_oid::int8, c.relreplident, is_top, c.relnatts,
                    NOT k.indimmediate AS is_deferrable, concat(p.oid, ':', p.row_version, ':', entries) AS membership, file_nodes,
                    ARRAY(SELECT a.attname::text FROM unnest(k.indkey) WITH ORDINALITY u (attnum, n)
                          JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = u.attnum
@@ -268,7 +268,8 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                 versions,
                 row.getBoolean("has_unexplained_file"),
                 unpublishedNames,
-                TableHierarchy.NONE);
+                TableHierarchy.NONE,
+                row.getInt("relnatts"));
     }
 
     private static @Nullable String findKeyProblem(ResultSet row, List<String> keyNames, List<PublishedColumn> columns)

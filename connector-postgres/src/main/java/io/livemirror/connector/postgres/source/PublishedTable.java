@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions by name, the identity of each catalog row that DDL replaces for good, even if later DDL undoes its effect
  * @param hasUnexplainedFile whether its file may come from {@code SET LOGGED}, with no entry in {@code versions} to tell
  * @param unpublishedNames its other columns
+ * @param maxColumnNumber the highest {@code attnum} so far, dropped columns included; 0 in earlier versions of the stored state
  */
 public record PublishedTable(
         int oid,
@@ -43,7 +44,8 @@ public record PublishedTable(
         Map<String, String> versions,
         boolean hasUnexplainedFile,
         List<String> unpublishedNames,
-        TableHierarchy hierarchy) {
+        TableHierarchy hierarchy,
+        int maxColumnNumber) {
     public PublishedTable {
         // Earlier versions of the stored state lack these.
         versions = Objects.requireNonNullElse(versions, Map.of());
