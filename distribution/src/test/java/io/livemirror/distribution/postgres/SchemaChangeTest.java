@@ -68,6 +68,7 @@ class SchemaChangeTest extends MirrorTestBase {
     @ValueSource(
             strings = {
                 "ALTER TABLE item ADD extra int DEFAULT 5; UPDATE item SET amount = -1; ALTER TABLE item DROP extra, ADD extra int",
+                "ALTER TABLE item RENAME old TO extra; UPDATE item SET amount = -1; ALTER TABLE item DROP extra, ADD extra text",
                 "ALTER TABLE item SET UNLOGGED; UPDATE item SET amount = -1; ALTER TABLE item SET LOGGED",
                 "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'; UPDATE item SET amount = -1; ALTER TYPE mood RENAME VALUE 'fine' TO 'ok'",
                 """

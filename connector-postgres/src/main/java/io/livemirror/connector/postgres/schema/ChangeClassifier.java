@@ -112,17 +112,26 @@ final class ChangeClassifier {
         return ranges;
     }
 
-    /** Returns whether a dropped column can have had the name, type and position of {@code added} between the readings. */
+    /** A dropped column can have been given the name of a new one of its type and position, between the readings. */
+    int findAmbiguousXid(int earlierXid) {
+        Set<Integer> droppedTypeOids = previous.columns().reversed().stream()
+                .takeWhile(column -> current.findColumn(column.number()) == null)
+                .map(PublishedColumn::typeOid)
+                .collect(Collectors.toSet());
+        return current.columns().reversed().stream()
+                .filter(column ->
+                        previous.findColumn(column.number()) == null && droppedTypeOids.contains(column.typeOid()))
+                .mapToInt(column -> Integer.parseUnsignedInt(column.rowVersion()))
+                .findFirst()
+                .orElse(earlierXid);
+    }
+
+    /** Returns whether a column before {@code added} existed only between the readings. */
     private boolean mayHaveHadPredecessor(PublishedColumn added) {
         int oldMaxNumber = previous.maxColumnNumber();
-        if (oldMaxNumber > 0
+        return oldMaxNumber > 0
                 && IntStream.range(oldMaxNumber + 1, added.number())
-                        .anyMatch(number -> current.findColumn(number) == null)) {
-            return true;
-        }
-        return previous.columns().reversed().stream()
-                .takeWhile(column -> current.findColumn(column.number()) == null)
-                .anyMatch(column -> column.typeOid() == added.typeOid());
+                        .anyMatch(number -> current.findColumn(number) == null);
     }
 
     private static Set<Integer> listKeyNumbers(PublishedTable table) {

@@ -214,6 +214,7 @@ public final class PublicationReconciler {
         return old != null
                 && hasSameSources
                 && previous.problem() == null
+                && previous.ambiguousXid() == 0
                 && previous.staleColumnIds().isEmpty()
                 && previous.source().equals(table)
                 && previous.reloadCount() == input.reloadCounts.applyAsInt(tableId)

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param staleColumnIds the mirrored columns that this source does not fill, but in which its rows can have old values
  * @param purges the removals of partitions that the stream has not passed yet
  * @param wasMember whether it was detached from a mirrored table, so that it is expected to disappear
+ * @param ambiguousXid the transaction that added a column which earlier changes may confuse with a dropped one, or 0
  */
 public record TableMapping(
         PublishedTable source,
@@ -38,7 +39,8 @@ public record TableMapping(
         Set<Integer> staleColumnIds,
         List<Purge> purges,
         List<RemovedRange> removedRanges,
-        boolean wasMember) {
+        boolean wasMember,
+        int ambiguousXid) {
     /** A shape, and the table's {@code attnum} for each of its columns, or 0 for one that only a child has. */
     public record Layout(RowShape shape, List<Integer> columnNumbers) {
         /** Returns the layouts that the stream carries under the definition {@code table}. */
@@ -66,7 +68,7 @@ public record TableMapping(
     /** Returns the mapping of a table that is not mirrored, because of {@code problem} or because it was dropped. */
     static TableMapping createUnmirrored(PublishedTable table, @Nullable String problem) {
         return new TableMapping(
-                table, 0, Map.of(), List.of(), 0, false, problem, Set.of(), List.of(), List.of(), false);
+                table, 0, Map.of(), List.of(), 0, false, problem, Set.of(), List.of(), List.of(), false, 0);
     }
 
     public TableMapping withLoaded(boolean loaded) {
@@ -82,7 +84,8 @@ public record TableMapping(
                 staleColumnIds,
                 loaded ? purges : List.of(),
                 loaded ? removedRanges : List.of(),
-                wasMember);
+                wasMember,
+                ambiguousXid);
     }
 
     TableMapping withProblem(int mirroredId, String message) {
@@ -97,7 +100,8 @@ public record TableMapping(
                 staleColumnIds,
                 List.of(),
                 List.of(),
-                wasMember);
+                wasMember,
+                ambiguousXid);
     }
 
     public TableMapping withPurges(List<Purge> pending, List<RemovedRange> ranges) {
@@ -112,7 +116,12 @@ public record TableMapping(
                 staleColumnIds,
                 pending,
                 ranges,
-                wasMember);
+                wasMember,
+                ambiguousXid);
+    }
+
+    public boolean hasCurrentShape(RowShape shape) {
+        return Layout.listCurrent(source).stream().anyMatch(layout -> layout.shape.equals(shape));
     }
 
     /** Returns null if no known definition of the table has {@code shape}. */

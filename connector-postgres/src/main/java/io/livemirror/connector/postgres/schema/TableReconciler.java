@@ -110,6 +110,7 @@ final class TableReconciler {
         int reloadCount = input.reloadCounts().applyAsInt(tableId);
         List<Layout> layouts = new ArrayList<>(Layout.listCurrent(table));
         Set<Integer> staleColumnIds = new HashSet<>();
+        int ambiguousXid = 0;
         List<Purge> purges = List.of();
         List<RemovedRange> ranges = List.of();
         List<ColumnFill> fills = new ArrayList<>();
@@ -138,6 +139,7 @@ final class TableReconciler {
             if (fills.stream().anyMatch(fill -> fill.fromColumnId() == 0)) {
                 layouts.retainAll(Layout.listCurrent(table));
             }
+            ambiguousXid = classifier.findAmbiguousXid(input.isStreamCurrent() ? 0 : previous.ambiguousXid());
             purges = classifier.listPurges();
             ranges = classifier.listRemovedRanges(input.nextMicros().getAsLong());
             staleColumnIds.addAll(previous.staleColumnIds());
@@ -175,7 +177,8 @@ final class TableReconciler {
                 staleColumnIds,
                 purges,
                 ranges,
-                wasMember);
+                wasMember,
+                ambiguousXid);
         return new Result(mapping.withLoaded(isLoaded), reloadCause, isLoaded ? fills : List.of());
     }
 

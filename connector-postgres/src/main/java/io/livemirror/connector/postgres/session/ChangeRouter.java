@@ -76,7 +76,8 @@ final class ChangeRouter {
         recentlyChangedOids.add(relation.oid);
         for (Target target : relation.getTargets(tables)) {
             FollowedTable table = target.table();
-            if (partition != null && !partition.isPartitionOf(table.mapping.source())) {
+            if ((partition != null && !partition.isPartitionOf(table.mapping.source()))
+                    || relation.isAmbiguous(table.mapping, xid)) {
                 deliverChange(table, null, xid, type, NO_BODY);
             }
             if (table.load != null || table.mapping.isLoaded()) {

@@ -61,6 +61,11 @@ final class StreamedRelation {
                         .containsAll(table.keyNames());
     }
 
+    /** Returns whether transaction {@code xid} may have written a dropped column under the current shape of {@code mapping}. */
+    boolean isAmbiguous(TableMapping mapping, int xid) {
+        return mapping.ambiguousXid() != 0 && xid - mapping.ambiguousXid() <= 0 && mapping.hasCurrentShape(shape);
+    }
+
     private Target createTarget(FollowedTable table) {
         TableMapping mapping = table.mapping;
         TableSchema schema = Objects.requireNonNull(table.schema);
