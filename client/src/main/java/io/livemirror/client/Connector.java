@@ -2,7 +2,6 @@ package io.livemirror.client;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.Connectors;
@@ -29,6 +28,8 @@ final class Connector {
     interface ConnectionListener {
         void onMessage(Channel connection, IngestMessage message);
 
+        default void onWritable() {}
+
         /** Called exactly once, also if the connection never opened. */
         void onClosed(String cause);
     }
@@ -47,10 +48,10 @@ final class Connector {
         return servers;
     }
 
-    /** Makes {@code server}, which may have newer definitions than the others, the first to be asked for them. */
-    void preferServer(String server) {
-        servers.addIfAbsent(server);
-        servers.sort(Comparator.comparing(other -> !other.equals(server)));
+    /** Makes another node the first to be asked, because this one's definitions may be outdated. */
+    void rotateServers() {
+        String first = servers.getFirst();
+        servers.sort(Comparator.comparing(first::equals));
     }
 
     void addServers(List<String> addresses) {
@@ -58,14 +59,14 @@ final class Connector {
     }
 
     /**
-     * Connects and requests a stream, or a description if {@code streamAttempt} is null. The connection closes if the
+     * Connects and requests a session or a description. The connection closes if the
      * node is silent for {@code timeoutMillis}.
      */
     Channel connect(
             EventLoop eventLoop,
             String server,
             @Nullable String sourceName,
-            @Nullable ConnectionAttempt streamAttempt,
+            boolean startsSession,
             int timeoutMillis,
             ConnectionListener listener) {
         Handler handler = new Handler(listener);
@@ -86,12 +87,7 @@ final class Connector {
             }
             var _ = connection.closeFuture().addListener(_ -> listener.onClosed(server + ": " + handler.closeCause));
             var _ = connection.writeAndFlush(new IngestMessage.Request(
-                    IngestMessage.PROTOCOL_VERSION,
-                    options.user(),
-                    options.password(),
-                    sourceName,
-                    streamAttempt != null,
-                    streamAttempt));
+                    IngestMessage.PROTOCOL_VERSION, options.user(), options.password(), sourceName, startsSession));
         });
         return connection;
     }
@@ -128,6 +124,13 @@ final class Connector {
         protected void channelRead0(ChannelHandlerContext context, IngestMessage message) {
             if (context.channel().isOpen()) {
                 listener.onMessage(context.channel(), message);
+            }
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            if (context.channel().isWritable()) {
+                listener.onWritable();
             }
         }
 

@@ -8,15 +8,12 @@ import io.livemirror.protocol.ingest.IngestMessage.Description;
 import io.livemirror.protocol.ingest.IngestMessage.Failure;
 import io.livemirror.protocol.transport.EventLoops;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +26,16 @@ public final class IngestClient implements AutoCloseable {
     private final ClientOptions options;
     private final Connector connector;
     private final EventLoopGroup eventLoops;
-    private final List<EventLoop> senderLoops = new ArrayList<>();
-    private final AtomicInteger senderCount = new AtomicInteger();
+    private final SenderLoop senderLoop;
     private volatile boolean hasReachedCluster;
+
+    private record Response(IngestMessage.Directory directory, Description description) {}
 
     public IngestClient(ClientOptions options) {
         this.options = options;
         connector = new Connector(options);
-        eventLoops = EventLoops.create(
-                "ingest-client", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
-        eventLoops.forEach(executor -> senderLoops.add((EventLoop) executor));
+        eventLoops = EventLoops.create("ingest-client", 1);
+        senderLoop = new SenderLoop(eventLoops.next(), connector);
     }
 
     /** Creates a client with the default options. */
@@ -48,12 +45,12 @@ public final class IngestClient implements AutoCloseable {
 
     /** Fetches the current definitions of all tables, with the former names of their columns. */
     public Description describeCluster() {
-        return fetchDescription(null);
+        return fetchDescription(null).description();
     }
 
     /** Fetches the current definitions of all tables. */
     public List<TableSchema> listTables() {
-        return fetchDescription(null).tables();
+        return describeCluster().tables();
     }
 
     /** Fetches the current definition of a table, whose name is qualified unless it is in the default schema. */
@@ -71,8 +68,8 @@ public final class IngestClient implements AutoCloseable {
     }
 
     public SourceWriter openSource(String sourceName, ProgressListener listener) {
-        fetchDescription(sourceName);
-        SourceSender sender = new SourceSender(sourceName, options, connector, selectSenderLoop(), listener);
+        SourceSender sender =
+                new SourceSender(sourceName, fetchDescription(sourceName).directory(), options, senderLoop, listener);
         sender.open();
         return new SourceWriter(sender);
     }
@@ -80,6 +77,7 @@ public final class IngestClient implements AutoCloseable {
     /** Closes all connections. Changes that are not saved by then may be lost; see {@link SourceWriter#awaitSaved}. */
     @Override
     public void close() {
+        senderLoop.closeSenders();
         EventLoops.stop(eventLoops);
     }
 
@@ -87,16 +85,19 @@ public final class IngestClient implements AutoCloseable {
      * Asks each node in turn. Once the cluster has been reached, it retries through an outage. Before that it retries only
      * briefly, which covers a JVM that is still loading classes and yet reports a wrong address soon.
      */
-    private Description fetchDescription(@Nullable String sourceName) {
+    private Response fetchDescription(@Nullable String sourceName) {
         long deadlineNanos = System.nanoTime() + options.outageTimeout().toNanos();
         Set<String> causes = new LinkedHashSet<>();
         for (int attemptCount = 1; ; attemptCount++) {
             for (String server : connector.getServers()) {
-                IngestMessage response = sendRequest(server, sourceName, causes);
+                CompletableFuture<IngestMessage.Directory> directory = new CompletableFuture<>();
+                IngestMessage response = sendRequest(server, sourceName, directory, causes);
                 if (response instanceof Description description) {
+                    senderLoop.addAdvertisedAddresses(directory.join());
+                    senderLoop.addReachedAddress(directory.join().nodeId(), server);
                     hasReachedCluster = true;
                     connector.addServers(description.servers());
-                    return description;
+                    return new Response(directory.join(), description);
                 }
                 if (response instanceof Failure failure) {
                     throw failure.toException();
@@ -112,23 +113,24 @@ public final class IngestClient implements AutoCloseable {
         }
     }
 
-    /** Has its own counter, because requests for descriptions also advance that of the group. */
-    private EventLoop selectSenderLoop() {
-        return senderLoops.get(Math.floorMod(senderCount.getAndIncrement(), senderLoops.size()));
-    }
-
-    private @Nullable IngestMessage sendRequest(String server, @Nullable String sourceName, Set<String> causes) {
+    private @Nullable IngestMessage sendRequest(
+            String server,
+            @Nullable String sourceName,
+            CompletableFuture<IngestMessage.Directory> directory,
+            Set<String> causes) {
         CompletableFuture<Object> outcome = new CompletableFuture<>();
         Channel connection = connector.connect(
                 eventLoops.next(),
                 server,
                 sourceName,
-                null,
+                false,
                 REQUEST_TIMEOUT_MILLIS,
                 new Connector.ConnectionListener() {
                     @Override
                     public void onMessage(Channel unused, IngestMessage message) {
-                        if (!(message instanceof IngestMessage.KeepAlive)) {
+                        if (message instanceof IngestMessage.Directory received) {
+                            directory.complete(received);
+                        } else if (!(message instanceof IngestMessage.KeepAlive)) {
                             outcome.complete(message);
                         }
                     }

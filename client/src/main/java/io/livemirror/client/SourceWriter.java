@@ -1,5 +1,6 @@
 package io.livemirror.client;
 
+import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import java.time.Duration;
 
@@ -11,9 +12,10 @@ import java.time.Duration;
  */
 public final class SourceWriter extends ChangeBatchBuilder implements AutoCloseable {
     private final SourceSender sender;
+    private long acceptedMicros = Long.MIN_VALUE;
 
     SourceWriter(SourceSender sender) {
-        super(sender.getSavedSequence(), sender::enqueue);
+        super(sender.getSavedSequence(), sender::enqueueBatch);
         this.sender = sender;
     }
 
@@ -51,6 +53,14 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
     @Override
     public void close() {
         sender.close();
+    }
+
+    @Override
+    protected boolean mayBeRefused(long timestampMicros) {
+        if (timestampMicros > acceptedMicros) {
+            acceptedMicros = sender.estimateClusterMicros() + BatchHeader.MAX_FUTURE_MICROS * 9 / 10;
+        }
+        return timestampMicros > acceptedMicros;
     }
 
     @Override

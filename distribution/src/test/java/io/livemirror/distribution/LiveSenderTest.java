@@ -10,6 +10,7 @@ import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.Waits;
 import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.server.load.CsvOptions;
 import io.livemirror.server.load.FileLoader;
 import io.livemirror.server.local.NodeStatus;
 import java.io.Writer;
@@ -123,7 +124,7 @@ class LiveSenderTest {
     void loadFailsIfItsTableWasReplaced(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(directory.resolve("item.csv"), "id,amount\n1,1.5\n");
         try (SourceWriter writer = client.openSource("shard")) {
-            FileLoader loader = new FileLoader(writer, client.getTable("item"), null);
+            FileLoader loader = new FileLoader(writer, client.getTable("item"), new CsvOptions(null, null));
             cluster.execute("DROP TABLE item; CREATE TABLE item (id bigint PRIMARY KEY, amount numeric)");
             assertThatThrownBy(() -> loader.loadFiles(List.of(file))).hasMessageContaining("has been dropped");
         }

@@ -1,6 +1,6 @@
 package io.livemirror.client.jsonl;
 
-import io.livemirror.client.TemporaryFiles;
+import io.livemirror.protocol.ingest.TemporaryFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;

@@ -1,18 +1,9 @@
 package io.livemirror.cluster.source;
 
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.protocol.ingest.ConnectionAttempt;
-import org.jspecify.annotations.Nullable;
 
 /** Receives the results of one {@link IngestStream}. Calls come in order from the log thread and must not block. */
 public interface IngestListener {
-    /** Returns the attempt that requested the stream, or null if the sender does not number its attempts. */
-    default @Nullable ConnectionAttempt getAttempt() {
-        return null;
-    }
-
-    /** Precedes {@link #onOpened} with the generation that the sender names when it reconnects. */
-    default void onAccepted(long generation) {}
 
     /** Precedes {@link #onOpened} with the position that was saved with {@code savedSequence}. */
     default void onResumePosition(SenderPosition position) {}
@@ -28,7 +19,7 @@ public interface IngestListener {
      */
     void onSaved(long savedSequence, long watermarkMicros, long savedBatchCount);
 
-    /** Ends the stream. The sender reconnects to {@code leaderNodeId}, or to any replica if it is 0. */
+    /** Ends the stream, because this node does not lead. {@code leaderNodeId} is 0 if no leader is known. */
     void onNotLeader(int leaderNodeId);
 
     /**

@@ -1,6 +1,6 @@
 package io.livemirror.cluster.source;
 
-/** Accepts the change logs of the sources that this node leads. Thread-safe. */
+/** Accepts change logs from inside this process, for the sources that this node leads. Thread-safe. */
 public interface IngestService {
     /**
      * Starts a stream that supersedes the source's earlier one. The result goes to {@code listener}: {@link

@@ -11,6 +11,7 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.log.loop.BatchingPool;
 import io.livemirror.log.loop.EventLoop;
 import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SourceStore;
@@ -21,7 +22,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -94,7 +94,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 Disk.LOCAL,
                 options.logDirectory(),
                 Clock.SYSTEM,
-                new SplittableRandom(new SecureRandom().nextLong()),
+                new SecureRandom(),
                 loop,
                 writeExecutor,
                 readExecutor);
@@ -123,6 +123,19 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     @Override
     public IngestStream openStream(int sourceId, IngestListener listener) {
         return node.openStream(sourceId, listener);
+    }
+
+    /** See {@link SourceNode#receiveFrame}. */
+    public void receiveFrame(SenderLink link, IngestMessage.Frame frame) {
+        node.receiveFrame(link, frame);
+    }
+
+    public int getNodeId() {
+        return node.getNodeId();
+    }
+
+    public long getSteadyMicros() {
+        return node.getClock().getMicros();
     }
 
     @Override

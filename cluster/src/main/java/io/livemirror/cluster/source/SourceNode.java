@@ -6,8 +6,10 @@ import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.cluster.source.ingest.IncomingMessage;
 import io.livemirror.cluster.source.ingest.IngestEnvironment;
-import io.livemirror.cluster.source.ingest.SenderStream;
+import io.livemirror.cluster.source.ingest.IngestErrors;
+import io.livemirror.cluster.source.ingest.LocalStream;
 import io.livemirror.cluster.source.object.ObjectService;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
@@ -20,14 +22,18 @@ import io.livemirror.core.memory.HeapShare;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.ReplicatedLog;
 import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.protocol.ingest.Envelope;
+import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +60,8 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ClusterPins pins;
     private final IngestEnvironment ingestEnvironment;
     private final ObjectService objects;
+    private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
+
     private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
     private final ConcurrentSkipListMap<Integer, SourceStore> stores = new ConcurrentSkipListMap<>();
 
@@ -99,7 +107,12 @@ public final class SourceNode implements IngestService, ServingStores {
         objects = new ObjectService(transport, replayEnvironment, catalog, this::findSession);
 
         ingestEnvironment = new IngestEnvironment(
-                catalogs, clock, logExecutor, environment.readExecutor(), replayEnvironment.largeBatchMemory());
+                catalogs,
+                clock,
+                environment.random(),
+                logExecutor,
+                environment.readExecutor(),
+                replayEnvironment.largeBatchMemory());
         for (int sourceId : log.getRecoveredGroupIds()) {
             SourceDefinition definition = catalog.sources().get(sourceId);
             if (definition != null) {
@@ -122,19 +135,39 @@ public final class SourceNode implements IngestService, ServingStores {
 
     @Override
     public IngestStream openStream(int sourceId, IngestListener listener) {
-        SenderStream stream = new SenderStream(listener, ingestEnvironment);
+        LocalStream stream = new LocalStream(listener, ingestEnvironment);
         logExecutor.execute(() -> {
             SourceReplica replica = replicas.get(sourceId);
             SourceDefinition definition = catalog.sources().get(sourceId);
             if (replica != null && replica.getGroup().isMember()) {
-                replica.attachStream(stream);
+                replica.getIngest().attachLocalStream(stream);
             } else if (definition == null && sourceId < catalog.nextId()) {
-                stream.reject(createDroppedError(sourceId));
+                stream.reject(IngestErrors.createDropped(sourceId));
             } else {
                 stream.redirect(definition == null ? 0 : definition.placement().preferredLeaderId());
             }
         });
         return stream;
+    }
+
+    /** Validates the small batches of a sender's frame on the calling thread, and passes it to the log thread. */
+    public void receiveFrame(SenderLink link, IngestMessage.Frame frame) {
+        List<IncomingMessage> messages = new ArrayList<>(frame.envelopes().size());
+        for (Envelope envelope : frame.envelopes()) {
+            boolean isServed = stores.containsKey(envelope.sourceId());
+            messages.add(new IncomingMessage(link, envelope, frame.clockOffsetMicros(), isServed, ingestEnvironment));
+        }
+        logExecutor.execute(() -> {
+            senderLinks.add(link);
+            for (IncomingMessage message : messages) {
+                SourceReplica replica = replicas.get(message.getSourceId());
+                if (replica != null && replica.getGroup().isMember()) {
+                    replica.getIngest().receiveMessage(message);
+                } else {
+                    message.redirectSender(catalog);
+                }
+            }
+        });
     }
 
     @Override
@@ -158,6 +191,8 @@ public final class SourceNode implements IngestService, ServingStores {
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
     public long runCycle() {
         long logDelayNanos = log.runCycle();
+ senderLinks.forEach(SenderLink::flushMessages);
+ senderLinks.removeIf(link -> !link.isOpen());
         long[] pinnedTimestamps = pins.findDurableTimestamps();
         if (pinnedTimestamps != null) {
             objects.setPinnedTimestamps(pinnedTimestamps);
@@ -265,7 +300,11 @@ public final class SourceNode implements IngestService, ServingStores {
         return closed;
     }
 
-    SteadyClock getClock() {
+    IngestEnvironment getIngestEnvironment() {
+        return ingestEnvironment;
+    }
+
+    public SteadyClock getClock() {
         return clock;
     }
 
@@ -311,7 +350,7 @@ public final class SourceNode implements IngestService, ServingStores {
         for (int sourceId : List.copyOf(replicas.keySet())) {
             if (!newer.sources().containsKey(sourceId)) {
                 SourceReplica replica = Objects.requireNonNull(replicas.remove(sourceId));
-                replica.rejectStream(createDroppedError(sourceId));
+                replica.getIngest().rejectStreams(IngestErrors.createDropped(sourceId));
                 replica.close(() -> logExecutor.execute(() -> objects.deleteDroppedSource(sourceId)));
                 log.dropGroup(sourceId);
             }
@@ -334,10 +373,5 @@ public final class SourceNode implements IngestService, ServingStores {
         if (definition != null) {
             replicas.put(sourceId, new SourceReplica(this, log, definition, false));
         }
-    }
-
-    private static LivemirrorException createDroppedError(int sourceId) {
-        return new LivemirrorException(
-                SqlState.UNDEFINED_OBJECT, "the source with sourceId=%d has been dropped".formatted(sourceId));
     }
 }

@@ -2,22 +2,19 @@ package io.livemirror.cluster.source;
 
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.cluster.source.ingest.ControlWriter;
 import io.livemirror.cluster.source.ingest.IngestCoordinator;
 import io.livemirror.cluster.source.ingest.LogTail;
-import io.livemirror.cluster.source.ingest.SenderStream;
 import io.livemirror.cluster.source.replay.CommittedLog;
 import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.raft.ApplicationState;
-import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.ReplicatedLog;
 import io.livemirror.log.raft.TargetMembership;
-import io.livemirror.log.wal.LogEntry;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
@@ -52,10 +49,11 @@ final class SourceReplica {
     private final SourceNode node;
     private final RaftGroup group;
     private final CommittedLog committed;
+    private final LogTail tail;
     private final IngestCoordinator ingest;
     private final ReplicaRecovery recovery;
     private SourceDefinition definition;
-    private @Nullable LogTail tail;
+
     private @Nullable ReplaySession session;
     private @Nullable SourceStore publishedStore;
     private @Nullable String replayError;
@@ -69,9 +67,10 @@ final class SourceReplica {
         this.definition = definition;
         group = log.openGroup(definition.id(), createTarget(definition.placement()), isNew);
         committed = new CommittedLog(group);
-        ingest = new IngestCoordinator(group, node.getClock());
+        tail = new LogTail(group, node.getNodeId(), node.getExchange()::getHorizonMicros);
+        ingest = new IngestCoordinator(group, tail, node.getIngestEnvironment());
         recovery = new ReplicaRecovery(node, group, committed);
-        group.setListener(this::process);
+        group.setListener(this::advanceReplica);
     }
 
     void setDefinition(SourceDefinition newDefinition) {
@@ -88,8 +87,8 @@ final class SourceReplica {
         return session;
     }
 
-    void attachStream(SenderStream stream) {
-        ingest.attach(stream, committed.getState());
+    IngestCoordinator getIngest() {
+        return ingest;
     }
 
     ReplicaRecovery getRecovery() {
@@ -147,36 +146,35 @@ final class SourceReplica {
         }
     }
 
-    void rejectStream(LivemirrorException cause) {
-        ingest.rejectStream(cause);
-    }
-
-    private void process() {
+    private void advanceReplica() {
         committed.advance();
-        updateTail();
+        ControlWriter control = ingest.followLog(committed.getState());
         repairCorruption();
         updateSession();
         long savedIndex = group.getCommitIndex();
+        SourceState savedState = committed.getState();
         long backlogBytes = 0;
         if (session != null) {
-            session.process(tail, computeHorizon(session.findStore()));
+            session.advanceReplay(control, computeHorizon(session.findStore()));
             publishStore(session.findCurrentStore());
             backlogBytes = session.getBacklogBytes();
             // Acknowledging after replay lets a sender read its own writes, and bounds the backlog by its window.
             if (publishedStore != null && backlogBytes > 0) {
                 savedIndex = session.getAppliedIndex();
+                savedState = session.getAppliedState();
             }
         }
         isUpToDate = publishedStore != null
-                && (tail != null || backlogBytes < (isUpToDate ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES));
+                && (control != null
+                        || backlogBytes < (isUpToDate ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES));
         if (session != null) {
-            session.setLive(isUpToDate || tail != null);
+            session.setLive(isUpToDate || control != null);
         }
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
         group.setApplicationState(computeApplicationState(backlogBytes), submittedIndex);
         group.setApplicationBackpressure(
                 cannotWriteCheckpoint() && group.computeOwnShare() > MAX_LOG_SHARE_WITHOUT_CHECKPOINT);
-        ingest.process(tail, savedIndex);
+        ingest.advanceStreams(savedIndex, publishedStore != null || control != null ? savedState : SourceState.INITIAL);
         committed.truncate(Math.min(submittedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
     }
@@ -195,27 +193,6 @@ final class SourceReplica {
             return backlogBytes > BACKPRESSURE_BACKLOG_BYTES ? ApplicationState.BACKLOGGED : ApplicationState.SERVING;
         }
         return session != null && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
-    }
-
-    private void updateTail() {
-        if (tail != null && !tail.isCurrent()) {
-            tail = null;
-        }
-        if (tail == null && group.isLeader()) {
-            GroupLog log = group.getLog();
-            tail = new LogTail(
-                    group,
-                    committed.getState().applyRange(log, group.getCommitIndex(), log.getLastIndex()),
-                    node.getNodeId(),
-                    node.getExchange()::getHorizonMicros);
-            LOGGER.debug("Leading sourceId={} in term={}", definition.id(), group.getTerm());
-        }
-        if (tail != null && group.canAppend()) {
-            tail.defineTables(node.getCatalog());
-            if (definition.finished() && !tail.getState().finished()) {
-                tail.append(new SourceEntry.Finish(), LogEntry.NO_BYTES);
-            }
-        }
     }
 
     private boolean isDamaged() {
@@ -273,6 +250,7 @@ final class SourceReplica {
             session = new ReplaySession(
                     group,
                     committed,
+                    tail,
                     node.getReplayEnvironment(),
                     garbage -> node.getObjects().deleteGarbage(definition.id(), garbage));
         }

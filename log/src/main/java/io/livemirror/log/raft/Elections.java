@@ -1,5 +1,6 @@
 package io.livemirror.log.raft;
 
+import io.livemirror.log.wal.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,8 @@ final class Elections {
     private final long timeoutNanos;
     private final long leaderTimeoutNanos;
     private @Nullable Ballot ballot;
-    private long deadlineNanos;
+    private long requestedIndex;
+ private long deadlineNanos;
     private long leaderContactNanos;
     private boolean yieldedToCandidate;
     private int supportedCandidateId;
@@ -98,6 +100,7 @@ final class Elections {
             group.enterTerm(log.getTerm() + 1, true);
         }
         ballot = round;
+ requestedIndex = log.getLastIndex();
         Message request = new Message.VoteRequest(
                 group.getGroupId(), log.getTerm(), round.electionId, preVote, log.getLastIndex(), log.getLastTerm());
         group.listPeerIds().forEach(peerId -> group.send(peerId, request));
@@ -106,7 +109,9 @@ final class Elections {
 
     /** Answers a request, and enters the term of one that is not a PreVote. */
     void onVoteRequest(int senderId, Message.VoteRequest request) {
-        boolean granted = log.isCoveredBy(request.lastTerm(), request.lastIndex());
+        // While a writer appends to all members, any of them can be a few entries ahead of the best candidate.
+        List<LogEntry> missingEntries = log.findSuffix(request.lastIndex(), request.lastTerm(), group.getWindowBytes());
+        boolean granted = log.isCoveredBy(request.lastTerm(), request.lastIndex() + missingEntries.size());
         boolean blank = log.isBlank();
         if (request.preVote()) {
             granted &= request.term() >= log.getTerm() && !hasLiveLeader();
@@ -135,12 +140,13 @@ final class Elections {
                         granted,
                         group.isConfirmed(),
                         blank,
-                        !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId())));
+                        !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId()), granted && !request.preVote() ? missingEntries : List.of()));
     }
 
     void onVoteResult(int senderId, Message.VoteResult result) {
         if (ballot != null && ballot.electionId == result.electionId()) {
-            ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+            log.appendSuffix(requestedIndex, result.missingEntries());
+ ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
             if (result.learner()) {
                 ballot.addLearner(senderId);
             }

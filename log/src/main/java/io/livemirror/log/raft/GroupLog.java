@@ -1,5 +1,6 @@
 package io.livemirror.log.raft;
 
+import java.util.stream.LongStream;
 import io.livemirror.log.wal.Fields;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.log.wal.RecoveredGroup;
@@ -143,7 +144,7 @@ public final class GroupLog {
         return entries;
     }
 
-    boolean contains(long index, long entryTerm) {
+    public boolean contains(long index, long entryTerm) {
         return index >= snapshot.index() && index <= getLastIndex() && getEntryTerm(index) == entryTerm;
     }
 
@@ -151,6 +152,25 @@ public final class GroupLog {
     boolean isCoveredBy(long lastTerm, long lastIndex) {
         return (lastTerm > getLastTerm() || (lastTerm == getLastTerm() && lastIndex >= getLastIndex()))
                 && (lastTerm > removalTerm || (lastTerm == removalTerm && lastIndex >= removalIndex));
+    }
+
+    /**
+     * Returns the entries after one of the last entry's term. Returns none if they change the voters, are not all cached, or
+     * exceed {@code maxBytes} before the last of them.
+     */
+    List<LogEntry> findSuffix(long index, long entryTerm, long maxBytes) {
+        if (entryTerm != getLastTerm() || !contains(index, entryTerm) || index < membershipIndex || index == getLastIndex() || countBytes(index, getLastIndex() - 1) > maxBytes) {
+            return List.of();
+        }
+        boolean isCached = LongStream.rangeClosed(index + 1, getLastIndex()).allMatch(entries::isCached);
+        return isCached ? LongStream.rangeClosed(index + 1, getLastIndex()).mapToObj(entries::getEntry).toList() : List.of();
+    }
+
+    /** Appends those of {@code suffix}, which follows {@code previousIndex} in the last entry's term, that the log lacks. */
+    void appendSuffix(long previousIndex, List<LogEntry> suffix) {
+        for (long offset = getLastIndex() - previousIndex; offset >= 0 && offset < suffix.size(); offset++) {
+            append(suffix.get((int) offset));
+        }
     }
 
     /** Returns the voters that were in effect at {@code index}. */

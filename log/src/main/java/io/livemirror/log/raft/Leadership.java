@@ -4,6 +4,8 @@ import io.livemirror.log.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Replicates and commits entries during one term in which this member leads. */
@@ -15,6 +17,8 @@ final class Leadership {
     private final MembershipController controller;
     private final LeadershipTransfer transfer;
     private final long firstIndex;
+    private final List<LongConsumer> barrierRequests = new ArrayList<>();
+    private boolean hasPendingMembershipChange;
     private long lastSequence;
     private long previousTickCommitIndex;
 
@@ -42,6 +46,17 @@ final class Leadership {
         }
     }
 
+    /** A seal must not restart the waits before a transfer or a change of voters, or frequent seals would prevent them. */
+    void inheritTickCounts(Leadership previous) {
+        for (FollowerProgress follower : followers) {
+            FollowerProgress old = previous.findFollower(follower.nodeId);
+            if (old != null) {
+                follower.currentTickCount = old.currentTickCount;
+                follower.servingTickCount = old.servingTickCount;
+            }
+        }
+    }
+
     boolean isTransferring() {
         return transfer.isInProgress();
     }
@@ -54,6 +69,24 @@ final class Leadership {
         return hasWorkingMajority(log.getVoterIds()) && hasWorkingMajority(findVotersForPendingChange());
     }
 
+    boolean hasPendingMembershipChange() {
+        return hasPendingMembershipChange;
+    }
+
+    /** Makes the change that has waited for the end of a delegation, and returns whether there was one. */
+    boolean resumeMembershipChange() {
+        if (!hasPendingMembershipChange || group.isDelegated()) {
+            return false;
+        }
+        changeMembership();
+        return true;
+    }
+
+    void drainBarrierRequests(Consumer<LongConsumer> handler) {
+        barrierRequests.forEach(handler);
+        barrierRequests.clear();
+    }
+
     boolean hasBackpressure() {
         int fullCount = 0;
         for (FollowerProgress follower : followers) {
@@ -62,7 +95,8 @@ final class Leadership {
             }
             fullCount += follower.hasFlag(MemberFlags.LOG_FULL) ? 1 : 0;
         }
-        return fullCount > log.getVoterIds().size() - computeMajority()
+        return isTransferring()
+                || fullCount > log.getVoterIds().size() - computeMajority()
                 || log.countBytes(group.getCommitIndex(), log.getLastIndex()) >= group.getWindowBytes();
     }
 
@@ -156,15 +190,19 @@ final class Leadership {
             reachableVoterCount += isVoter(follower) && silenceNanos < timeoutNanos * 5 / 4 ? 1 : 0;
         }
         previousTickCommitIndex = commitIndex;
-        if (commitIndex >= log.getMembershipIndex() && !transfer.isInProgress()) {
-            List<Integer> voterIds = controller.chooseNextVoters();
-            if (voterIds != null) {
-                appendMembership(voterIds);
-            }
-        }
+        changeMembership();
         transfer.considerTransfer();
 
         return reachableVoterCount >= computeMajority();
+    }
+
+    private void changeMembership() {
+        boolean canChange = group.getCommitIndex() >= log.getMembershipIndex() && !transfer.isInProgress();
+        List<Integer> voterIds = canChange ? controller.chooseNextVoters() : null;
+        hasPendingMembershipChange = voterIds != null && group.isDelegated();
+        if (voterIds != null && !group.isDelegated()) {
+            appendMembership(voterIds);
+        }
     }
 
     private long computeQuorumIndex(List<Integer> voterIds) {
@@ -212,13 +250,21 @@ final class Leadership {
     }
 
     private void startIncarnation(FollowerProgress follower, Message.AppendResult result) {
+        follower.currentTickCount = follower.incarnation == 0 ? follower.currentTickCount : 0;
         follower.incarnation = result.incarnation();
         follower.matchIndex = 0;
-        follower.currentTickCount = 0;
         follower.confirmationIndex = log.getLastIndex();
         follower.confirmationSequence = lastSequence + 1;
         if (!MemberFlags.contains(result.flags(), MemberFlags.CONFIRMED)) {
             followers.forEach(peer -> peer.heartbeatDue = true);
+            if (group.hasActiveWriter()) {
+                follower.confirmationIndex = Long.MAX_VALUE;
+                barrierRequests.add(index -> {
+                    if (follower.incarnation == result.incarnation()) {
+                        follower.confirmationIndex = Math.min(follower.confirmationIndex, index);
+                    }
+                });
+            }
         }
     }
 

@@ -58,9 +58,10 @@ sealed interface Message {
      *
      * @param blank whether the voter's disk has no record of any vote or entry
      * @param learner whether it has no leader and, as far as its log says, no vote
+ * @param missingEntries what the voter has after the last entry of the request. The vote counts once the candidate has them too.
      */
     record VoteResult(
-            int groupId, long term, long electionId, boolean granted, boolean confirmed, boolean blank, boolean learner)
+            int groupId, long term, long electionId, boolean granted, boolean confirmed, boolean blank, boolean learner, List<LogEntry> missingEntries)
             implements Message {}
 
     /** Tells a follower that has the leader's whole log to start an election now. */

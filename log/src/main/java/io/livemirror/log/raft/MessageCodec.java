@@ -21,11 +21,11 @@ final class MessageCodec {
 
     static int computeMaximumBytes(Message message) {
         int byteCount = MAX_FIXED_BYTES;
-        if (message instanceof Message.Append append) {
-            for (LogEntry entry : append.entries()) {
-                byteCount += entry.getEncodedBytes();
-            }
-            Snapshot snapshot = append.snapshot();
+        if (message instanceof Message.VoteResult result) {
+ byteCount += countEntryBytes(result.missingEntries());
+ } else if (message instanceof Message.Append append) {
+ byteCount += countEntryBytes(append.entries());
+ Snapshot snapshot = append.snapshot();
             byteCount += snapshot == null ? 0 : snapshot.getEncodedBytes();
         }
         return byteCount;
@@ -71,6 +71,7 @@ final class MessageCodec {
                 Fields.putBoolean(target, result.confirmed());
                 Fields.putBoolean(target, result.blank());
                 Fields.putBoolean(target, result.learner());
+ encodeEntries(result.missingEntries(), target);
             }
             case Message.TakeLeadership _ -> target.put(TAKE_LEADERSHIP);
             case Message.Remove remove -> target.put(REMOVE).putLong(remove.commitIndex());
@@ -112,8 +113,8 @@ final class MessageCodec {
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
-                        Fields.getBoolean(source));
-            case TAKE_LEADERSHIP -> new Message.TakeLeadership(groupId, term);
+                        Fields.getBoolean(source), decodeEntries(source));
+ case TAKE_LEADERSHIP -> new Message.TakeLeadership(groupId, term);
             case REMOVE -> new Message.Remove(groupId, term, source.getLong());
             default ->
                 throw new IllegalArgumentException("unknown messageType=%d for groupId=%d".formatted(type, groupId));
@@ -132,8 +133,20 @@ final class MessageCodec {
         if (snapshot != null) {
             snapshot.encode(target);
         }
-        target.putInt(append.entries().size());
-        for (LogEntry entry : append.entries()) {
+        encodeEntries(append.entries(), target);
+    }
+
+    private static int countEntryBytes(List<LogEntry> entries) {
+        int byteCount = 0;
+        for (LogEntry entry : entries) {
+            byteCount += entry.getEncodedBytes();
+        }
+        return byteCount;
+    }
+
+    private static void encodeEntries(List<LogEntry> entries, ByteBuffer target) {
+        target.putInt(entries.size());
+        for (LogEntry entry : entries) {
             entry.encode(target);
         }
     }

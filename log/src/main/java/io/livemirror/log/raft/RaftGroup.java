@@ -4,6 +4,8 @@ import io.livemirror.log.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,11 @@ public final class RaftGroup {
     private long consumedIndex;
     private boolean hasApplicationBackpressure;
     private ApplicationState applicationState = ApplicationState.ABSENT;
+    private long delegatedTerm = -1;
+    private long delegationIndex;
+    private long sealingTerm;
+    private long tenure;
+    private @Nullable Leadership sealedLeadership;
     private boolean changed;
     private boolean dropped;
 
@@ -149,9 +156,56 @@ public final class RaftGroup {
         return !log.getVoterIds().isEmpty() || target.memberIds().contains(node.getNodeId());
     }
 
-    /** Returns whether {@link #append} may be called: this member leads and is not handing over. */
+    /** Returns whether this member may append entries of its own: it leads, is not handing over, and has not delegated. */
     public boolean canAppend() {
-        return leadership != null && !leadership.isTransferring();
+        return leadership != null && !leadership.isTransferring() && !isDelegated();
+    }
+
+    /** Returns whether the leader may append an entry that delegates the log. The voters must not change after it. */
+    public boolean canDelegate() {
+        return canAppend() && !hasPendingMembershipChange() && log.getVoterIds().equals(log.findVotersAt(commitIndex));
+    }
+
+    /**
+     * Sets whether the log, as it ends now, is <em>delegated</em>: an entry of this term has given the choice of the next
+     * entries to one writer outside the group, and no later entry has ended that. Any member then appends them by itself,
+     * and the application guarantees that all members compute equivalent entries for an index. The writer
+     * starts only after the leader has committed the delegating entry. A new term ends a delegation.
+     */
+    public void setDelegated(boolean isDelegated) {
+        delegationIndex = isDelegated() ? delegationIndex : log.getLastIndex();
+        delegatedTerm = isDelegated ? getTerm() : -1;
+    }
+
+    public boolean isDelegated() {
+        return delegatedTerm == getTerm();
+    }
+
+    /** Ends a delegation without its writer: the leader stands for election in the next term. */
+    public void sealTerm() {
+        sealingTerm = getTerm() + 1;
+        sealedLeadership = leadership;
+        elections.startRound(false);
+    }
+
+    /** Returns a number that stays the same while this member leads or seals, so that no other has led; otherwise 0. */
+    public long getTenure() {
+        return leadership != null || (sealingTerm == getTerm() && following == null) ? tenure : 0;
+    }
+
+    /** Returns whether the leader waits for the end of the delegation to change the voters. */
+    public boolean hasPendingMembershipChange() {
+        return leadership != null && leadership.hasPendingMembershipChange();
+    }
+
+    /**
+     * Passes on the leader's requests for the index of an entry that follows all those that the writer has chosen so far. A
+     * restarted member may have acknowledged any of these, although the leader has never seen it.
+     */
+    public void drainBarrierRequests(Consumer<LongConsumer> handler) {
+        if (leadership != null) {
+            leadership.drainBarrierRequests(handler);
+        }
     }
 
     /** Sets whether this member, while it leads, delays new data for a reason of its application. */
@@ -169,7 +223,7 @@ public final class RaftGroup {
 
     /** Appends an entry and returns its index. It is lost if another leader replaces it before it is committed. */
     public long append(byte[] header, byte[] body) {
-        if (!canAppend()) {
+        if (!canAppend() && !isDelegated()) {
             throw new IllegalStateException(
                     "nodeId=%d cannot append to groupId=%d in term=%d".formatted(node.getNodeId(), groupId, getTerm()));
         }
@@ -284,7 +338,7 @@ public final class RaftGroup {
         }
     }
 
-    void process() {
+    void processChanges() {
         if (leadership != null) {
             long quorumIndex = leadership.computeCommitIndex();
             if (quorumIndex > 0) {
@@ -292,8 +346,12 @@ public final class RaftGroup {
                 caughtUp = true;
             }
         }
+        long previousTerm = getTerm();
         listener.run();
         changed = false;
+        if (getTerm() != previousTerm || (leadership != null && leadership.resumeMembershipChange())) {
+            markChanged();
+        }
         if (log.arePromisesDurable()) {
             deferredSends.forEach(Runnable::run);
             deferredSends.clear();
@@ -305,6 +363,11 @@ public final class RaftGroup {
         }
         relocator.continueCopying();
         log.evictBodies(Math.min(consumedIndex, computeReplicatedIndex()), getWindowBytes());
+    }
+
+    /** Returns, on a leader, whether the writer may have chosen entries that this log lacks. */
+    boolean hasActiveWriter() {
+        return isDelegated() && commitIndex >= delegationIndex;
     }
 
     boolean mayWinElection() {
@@ -345,7 +408,12 @@ public final class RaftGroup {
         confirmed = true;
         commitIndex = Math.max(commitIndex, log.getSnapshot().index());
         following = null;
+        tenure = sealingTerm == getTerm() ? tenure : getTerm();
         leadership = new Leadership(this, node, log, voterIds);
+        if (sealingTerm == getTerm() && sealedLeadership != null) {
+            leadership.inheritTickCounts(sealedLeadership);
+        }
+        sealedLeadership = null;
         markChanged();
     }
 
@@ -355,7 +423,7 @@ public final class RaftGroup {
     }
 
     /** Returns the voters and the target members, without this node. */
-    List<Integer> listPeerIds() {
+    public List<Integer> listPeerIds() {
         return Stream.concat(log.getVoterIds().stream(), target.memberIds().stream())
                 .filter(nodeId -> nodeId != node.getNodeId())
                 .distinct()

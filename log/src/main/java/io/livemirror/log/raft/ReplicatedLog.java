@@ -131,7 +131,7 @@ public final class ReplicatedLog implements Closeable {
         }
         for (RaftGroup group = changedGroups.poll(); group != null; group = changedGroups.poll()) {
             if (!group.isDropped()) {
-                group.process();
+                group.processChanges();
             }
         }
         outbox.flush();

@@ -21,6 +21,9 @@ public record BatchHeader(
         long heartbeatTimestamp) {
     public static final long NO_HEARTBEAT = Long.MIN_VALUE;
 
+    /** How far a timestamp may be ahead of the cluster's clock. */
+    public static final long MAX_FUTURE_MICROS = 5_000_000;
+
     public int getTransactionCount() {
         return commitTimestamps.length;
     }

@@ -24,13 +24,16 @@ public record BatchPart(int batchBytes, int decodedBytes, int offset) {
 
     /** Returns the parts of {@code encodedBatch}, or only the batch if it is small. */
     public static List<byte[]> splitBatch(BatchHeader header, byte[] encodedBatch) {
-        if (encodedBatch.length <= SPLIT_BYTES || header.getTransactionCount() != 1) {
-            return List.of(encodedBatch);
-        }
+        boolean isWhole = encodedBatch.length <= SPLIT_BYTES || header.getTransactionCount() != 1;
+        return isWhole ? List.of(encodedBatch) : createParts(encodedBatch, DATA_BYTES);
+    }
+
+    /** Splits a batch of one transaction into parts of {@code dataBytes}. */
+    public static List<byte[]> createParts(byte[] encodedBatch, int dataBytes) {
         int decodedBytes = ChangeBatchCodec.readDecodedBytes(encodedBatch);
         List<byte[]> parts = new ArrayList<>();
-        for (int offset = 0, length = DATA_BYTES; length > 0; offset += length) {
-            length = Math.min(DATA_BYTES, encodedBatch.length - offset);
+        for (int offset = 0, length = dataBytes; length > 0; offset += length) {
+            length = Math.min(dataBytes, encodedBatch.length - offset);
             parts.add(ByteBuffer.allocate(PREFIX_BYTES + length)
                     .put(MARKER)
                     .putInt(encodedBatch.length)

@@ -65,7 +65,7 @@ public class ChangeBatchBuilder {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE, "sequence=%d is not positive".formatted(sequence));
         }
-        if (sequence != firstSequence + transactionCount) {
+        if (sequence != firstSequence + transactionCount || mayBeRefused(commitTimestampMicros)) {
             flush();
             firstSequence = sequence;
         }
@@ -153,6 +153,9 @@ public class ChangeBatchBuilder {
     /** States that every transaction at or below {@code timestampMicros} has been added, and flushes. */
     public final void heartbeat(long timestampMicros) {
         checkInTransaction(false, "heartbeat");
+        if (mayBeRefused(timestampMicros)) {
+            flush();
+        }
         emitBatch(timestampMicros);
     }
 
@@ -161,6 +164,11 @@ public class ChangeBatchBuilder {
         if (hasUnflushedRecords) {
             emitBatch(BatchHeader.NO_HEARTBEAT);
         }
+    }
+
+    /** A batch with a future timestamp is refused whole, so the transactions before such a timestamp are emitted first. */
+    protected boolean mayBeRefused(long timestampMicros) {
+        return false;
     }
 
     /** Called when a rollback discards a transaction of which a part was emitted. */

@@ -6,38 +6,34 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.change.ChangeBatchCodec;
-import io.livemirror.protocol.ingest.IngestMessage.Changes;
 import io.livemirror.protocol.ingest.IngestMessage.Description;
+import io.livemirror.protocol.ingest.IngestMessage.Directory;
 import io.livemirror.protocol.ingest.IngestMessage.Failure;
+import io.livemirror.protocol.ingest.IngestMessage.Frame;
 import io.livemirror.protocol.ingest.IngestMessage.KeepAlive;
-import io.livemirror.protocol.ingest.IngestMessage.Progress;
-import io.livemirror.protocol.ingest.IngestMessage.Redirect;
 import io.livemirror.protocol.ingest.IngestMessage.Request;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageCodec;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Frames ingest messages as a type byte, a 4-byte length and a payload. {@link Changes} and {@link Progress} are binary,
- * and the other messages are JSON.
- */
+/** Encodes ingest messages as a type id, a 4-byte length and a payload. A {@link Frame} is binary, and the others are JSON. */
 public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
-    /** The index of a class is its type byte. */
-    private static final List<Class<? extends IngestMessage>> TYPES = List.of(
-            Request.class,
-            Description.class,
-            Changes.class,
-            Progress.class,
-            KeepAlive.class,
-            Redirect.class,
-            Failure.class,
-            IngestMessage.Accepted.class,
-            IngestMessage.Challenge.class);
+    // REQUEST and FAILURE keep their ids in every protocol version, so that a mismatch can be reported.
+    private static final byte REQUEST = 0;
+    private static final byte DESCRIPTION = 1;
+    private static final byte FRAME = 2;
+    private static final byte DIRECTORY = 3;
+    private static final byte KEEP_ALIVE = 4;
+    private static final byte FAILURE = 6;
+ private static final byte CHALLENGE = 7;
 
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final int MAX_REQUEST_BYTES = 16 << 10;
+    private static final int MAX_FRAME_BYTES = BatchPart.MAX_WHOLE_BYTES + 2 * Frame.TARGET_BYTES;
     private static final ObjectMapper MAPPER =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -57,22 +53,26 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
     }
 
     public void allowBatches() {
-        maxPayloadBytes = BatchPart.MAX_WHOLE_BYTES;
+        maxPayloadBytes = MAX_FRAME_BYTES;
     }
 
     @Override
     protected void encode(ChannelHandlerContext context, IngestMessage message, ByteBuf output) throws IOException {
-        output.writeByte(TYPES.indexOf(message.getClass()));
-        if (message instanceof Progress(long savedSequence, long watermarkMicros, long savedBatchCount)) {
-            output.writeInt(3 * Long.BYTES)
-                    .writeLong(savedSequence)
-                    .writeLong(watermarkMicros)
-                    .writeLong(savedBatchCount);
+        byte type = switch (message) {
+            case Request _ -> REQUEST;
+            case Description _ -> DESCRIPTION;
+            case Frame _ -> FRAME;
+            case Directory _ -> DIRECTORY;
+            case KeepAlive _ -> KEEP_ALIVE;
+            case Failure _ -> FAILURE; case IngestMessage.Challenge _ -> CHALLENGE;
+        };
+        int payloadIndex = output.writeByte(type).writeInt(0).writerIndex();
+        if (message instanceof Frame frame) {
+            writeFrame(frame, output);
         } else {
-            byte[] payload =
-                    message instanceof Changes(byte[] encodedBatch) ? encodedBatch : MAPPER.writeValueAsBytes(message);
-            output.writeInt(payload.length).writeBytes(payload);
+            output.writeBytes(MAPPER.writeValueAsBytes(message));
         }
+        output.setInt(payloadIndex - Integer.BYTES, output.writerIndex() - payloadIndex);
     }
 
     @Override
@@ -80,26 +80,49 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
         if (input.readableBytes() < HEADER_BYTES) {
             return;
         }
-        int typeIndex = input.getUnsignedByte(input.readerIndex());
+        int type = input.getUnsignedByte(input.readerIndex());
         int length = input.getInt(input.readerIndex() + 1);
-        if (typeIndex >= TYPES.size() || length < 0 || length > maxPayloadBytes) {
+        Class<? extends IngestMessage> messageClass = switch (type) {
+            case REQUEST -> Request.class;
+            case DESCRIPTION -> Description.class;
+            case FRAME -> Frame.class;
+            case DIRECTORY -> Directory.class;
+            case KEEP_ALIVE -> KeepAlive.class;
+            case FAILURE -> Failure.class; case CHALLENGE -> IngestMessage.Challenge.class;
+            default -> null;
+        };
+        if (messageClass == null || length < 0 || length > maxPayloadBytes) {
             input.skipBytes(input.readableBytes());
             throw new LivemirrorException(
                     SqlState.PROTOCOL_VIOLATION,
                     "not an ingest message (type=%d, length=%d): check that the port is an ingest port, and that both sides agree on TLS"
-                            .formatted(typeIndex, length));
+                            .formatted(type, length));
         }
-        if (input.readableBytes() < HEADER_BYTES + length) {
-            return;
+        if (input.readableBytes() >= HEADER_BYTES + length) {
+            ByteBuf payload = input.skipBytes(HEADER_BYTES).readSlice(length);
+            messages.add(
+                    type == FRAME ? readFrame(payload) : MAPPER.readValue(ByteBufUtil.getBytes(payload), messageClass));
         }
-        ByteBuf payload = input.skipBytes(HEADER_BYTES).readSlice(length);
-        Class<? extends IngestMessage> type = TYPES.get(typeIndex);
-        if (type == Progress.class) {
-            messages.add(new Progress(payload.readLong(), payload.readLong(), payload.readLong()));
-            return;
+    }
+
+    private static void writeFrame(Frame frame, ByteBuf output) {
+        int itemBytes = 0;
+        for (Envelope envelope : frame.envelopes()) {
+            itemBytes += envelope.message() instanceof StreamMessage.Item item ? item.computeSize() : 0;
         }
-        byte[] bytes = new byte[length];
-        payload.readBytes(bytes);
-        messages.add(type == Changes.class ? new Changes(bytes) : MAPPER.readValue(bytes, type));
+        output.ensureWritable(itemBytes).writeLong(frame.clockOffsetMicros());
+        for (Envelope envelope : frame.envelopes()) {
+            StreamMessageCodec.writeMessage(
+                    envelope.message(), output.writeInt(envelope.sourceId()).writeLong(envelope.senderId()));
+        }
+    }
+
+    private static Frame readFrame(ByteBuf input) {
+        Frame frame = new Frame(input.readLong(), new ArrayList<>());
+        while (input.isReadable()) {
+            frame.envelopes()
+                    .add(new Envelope(input.readInt(), input.readLong(), StreamMessageCodec.readMessage(input)));
+        }
+        return frame;
     }
 }

@@ -7,25 +7,20 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A message on the ingest port. A connection starts with one {@link Request}, and carries at most one source. */
+/** A message on the ingest port. A connection starts with one {@link Request}. */
 public sealed interface IngestMessage {
     int PROTOCOL_VERSION = 2;
 
-    /**
-     * Asks for a {@link Description}, or opens a stream of batches if {@code opensStream}.
-     *
-     * @param attempt is null in a request for a description
-     */
+    /** Asks for a {@link Directory} and a {@link Description}, or starts a session that carries any number of sources. */
     record Request(
             int protocolVersion,
             String user,
             @Nullable String password,
             @Nullable String sourceName,
-            boolean opensStream,
-            @Nullable ConnectionAttempt attempt)
+            boolean startsSession)
             implements IngestMessage {
         public Request withPassword(String newPassword) {
-            return new Request(protocolVersion, user, newPassword, sourceName, opensStream, attempt);
+            return new Request(protocolVersion, user, newPassword, sourceName, startsSession);
         }
 
         @Override
@@ -44,29 +39,32 @@ public sealed interface IngestMessage {
             implements IngestMessage {}
 
     /**
+     * The ingest addresses by node id. A session gets one once it is authenticated, and whenever they change.
+     *
+     * @param nodeId the node that answers
+     * @param sourceId the requested source, into which {@code catalogVersion} lets the user ingest, or 0
+     */
+    record Directory(int nodeId, Map<Integer, String> addresses, int sourceId, long catalogVersion)
+            implements IngestMessage {}
+
+    /**
+     * The messages of all sources since the previous frame.
+     *
+     * @param clockOffsetMicros from a sender: at most the node's monotonic clock minus the sender's
+     */
+    record Frame(long clockOffsetMicros, List<Envelope> envelopes) implements IngestMessage {
+        /** A frame ends with the message that takes it above this size. */
+        public static final int TARGET_BYTES = 128 << 10;
+    }
+
+    /** Tells a client every 100 ms that the node is running, and gives the node's monotonic clock. */
+    record KeepAlive(long nodeMicros) implements IngestMessage {}
+
+    /**
      * The first SCRAM-SHA-256 message of each side. A client that has a password and no TLS exchanges these before its
      * {@link Request}, whose password is then the final SCRAM message.
      */
     record Challenge(String user, String scramMessage) implements IngestMessage {}
-
-    /** An encoded change batch. */
-    record Changes(byte[] encodedBatch) implements IngestMessage {}
-
-    /**
-     * What is saved. The first one opens the stream.
-     *
-     * @param savedBatchCount how many of this connection's batches are saved or were skipped as redelivered
-     */
-    record Progress(long savedSequence, long watermarkMicros, long savedBatchCount) implements IngestMessage {}
-
-    /** Precedes the first {@link Progress}; see {@link ConnectionAttempt#generation}. */
-    record Accepted(long generation) implements IngestMessage {}
-
-    /** Tells a client that the node is running while backpressure delays {@link Progress}. */
-    record KeepAlive() implements IngestMessage {}
-
-    /** Ends a stream: the client reconnects to {@code leaderAddress}, or to any node if it is null. */
-    record Redirect(@Nullable String leaderAddress) implements IngestMessage {}
 
     /** Ends a connection with an error that a retry cannot fix. */
     record Failure(String sqlState, String message) implements IngestMessage {

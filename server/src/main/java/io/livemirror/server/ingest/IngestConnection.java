@@ -6,24 +6,23 @@ import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.source.IngestListener;
-import io.livemirror.cluster.source.IngestService;
-import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.ScramExchange;
-import io.livemirror.protocol.ingest.ConnectionAttempt;
+import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.ingest.IngestMessage;
-import io.livemirror.protocol.ingest.IngestMessage.Changes;
-import io.livemirror.protocol.ingest.IngestMessage.Progress;
 import io.livemirror.protocol.ingest.IngestMessage.Request;
+import io.livemirror.protocol.ingest.StreamMessage;
 import io.livemirror.server.security.Authenticator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.net.SocketException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +30,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client connection of the ingest port. Its fields belong to the connection's event loop. */
-final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> implements IngestListener {
+final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> {
     private static final Logger LOGGER = LoggerFactory.getLogger(IngestConnection.class);
     private static final long KEEP_ALIVE_INTERVAL_MILLIS = 100;
-    /** How long a connection may exist without a stream, before its request or after its last response. */
+
+    /** How long a connection may exist without a session, before its request or after its last response. */
     private static final long IDLE_TIMEOUT_SECONDS = 30;
 
     private record Login(String user, ScramExchange exchange) {}
@@ -43,27 +43,21 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private final IngestCodec codec;
     private final CatalogService catalogs;
     private final Authenticator authenticator;
-    private final IngestService ingestService;
-    private @Nullable IngestStream stream;
-    private @Nullable ConnectionAttempt attempt;
+    private final SourceHost host;
+    private @Nullable SessionLink link;
+    private Map<Integer, NodeDefinition> announcedNodes = Map.of();
     private @Nullable Login login;
-    private int roleId;
-    private int sourceId;
-    private long authorizedVersion;
+private int roleId;
     private boolean hasRequest;
     private volatile boolean isEnded;
 
     IngestConnection(
-            Channel socket,
-            IngestCodec codec,
-            CatalogService catalogs,
-            Authenticator authenticator,
-            IngestService ingestService) {
+            Channel socket, IngestCodec codec, CatalogService catalogs, Authenticator authenticator, SourceHost host) {
         this.socket = socket;
         this.codec = codec;
         this.catalogs = catalogs;
         this.authenticator = authenticator;
-        this.ingestService = ingestService;
+        this.host = host;
     }
 
     @Override
@@ -76,17 +70,14 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
         if (isEnded) {
             return;
         }
-        if (message instanceof Changes(byte[] encodedBatch) && stream != null) {
-            checkStillAuthorized();
-            stream.appendBatch(encodedBatch);
-        } else if (message instanceof IngestMessage.Challenge(String user, String scramMessage)
-                && login == null
-                && !hasRequest) {
+        if (message instanceof IngestMessage.Frame frame && link != null) {
+            frame.envelopes().removeIf(this::rejectIfUnauthorized);
+            host.receiveFrame(link, frame); } else if (message instanceof IngestMessage.Challenge(String user, String scramMessage) && login == null && !hasRequest) {
             login = new Login(user, authenticator.startExchange(user, scramMessage));
             var _ = socket.writeAndFlush(new IngestMessage.Challenge(user, login.exchange.getServerFirstMessage()));
         } else if (message instanceof Request request && !hasRequest) {
             hasRequest = true;
-            attempt = request.attempt();
+
             sendKeepAlives();
             // Hashing a password and reading the catalog both block.
             Thread.startVirtualThread(() -> handleRequest(request));
@@ -98,17 +89,10 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        if (stream != null) {
-            stream.close();
-        }
-    }
-
-    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         Throwable cause = error instanceof DecoderException && error.getCause() != null ? error.getCause() : error;
         if (cause instanceof LivemirrorException rejection) {
-            onRejected(rejection);
+            sendLastMessage(IngestMessage.Failure.fromException(rejection));
             return;
         }
         if (!(cause instanceof SocketException)) {
@@ -118,37 +102,6 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                     cause.getClass().getName());
         }
         var _ = socket.close();
-    }
-
-    @Override
-    public @Nullable ConnectionAttempt getAttempt() {
-        return attempt;
-    }
-
-    @Override
-    public void onAccepted(long generation) {
-        var _ = socket.write(new IngestMessage.Accepted(generation));
-    }
-
-    @Override
-    public void onOpened(long savedSequence, long watermarkMicros) {
-        onSaved(savedSequence, watermarkMicros, 0);
-    }
-
-    @Override
-    public void onSaved(long savedSequence, long watermarkMicros, long savedBatchCount) {
-        var _ = socket.writeAndFlush(new Progress(savedSequence, watermarkMicros, savedBatchCount));
-    }
-
-    @Override
-    public void onNotLeader(int leaderNodeId) {
-        NodeDefinition leader = catalogs.getCatalog().nodes().get(leaderNodeId);
-        sendLastMessage(new IngestMessage.Redirect(leader == null ? null : formatAddress(leader)));
-    }
-
-    @Override
-    public void onRejected(LivemirrorException error) {
-        sendLastMessage(IngestMessage.Failure.fromException(error));
     }
 
     private void handleRequest(Request request) {
@@ -162,10 +115,11 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                     : authenticator.authenticateProof(
                             login.user, login.exchange, String.valueOf(request.password()), client);
             SourceDefinition source = request.sourceName() == null ? null : findSource(request.sourceName(), role);
-            if (source != null && request.opensStream()) {
-                socket.eventLoop().execute(() -> openStream(role, source));
+            if (request.startsSession()) {
+                socket.eventLoop().execute(() -> startSession(role));
             } else {
                 Catalog catalog = catalogs.getCatalog();
+                var _ = socket.write(createDirectory(catalog, source == null ? 0 : source.id()));
                 sendLastMessage(new IngestMessage.Description(
                         catalog.tables().values().stream()
                                 .map(TableDefinition::schema)
@@ -178,7 +132,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                                         table -> table.schema().id(), TableDefinition::formerColumnIds))));
             }
         } catch (LivemirrorException e) {
-            onRejected(e);
+            sendLastMessage(IngestMessage.Failure.fromException(e));
         }
     }
 
@@ -192,39 +146,59 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                     SqlState.UNDEFINED_OBJECT,
                     "source \"%s\" does not exist; create it with CREATE SOURCE".formatted(name));
         }
+        checkAuthorized(role, source);
+        return source;
+    }
+
+    private static void checkAuthorized(RoleDefinition role, SourceDefinition source) {
         if (!role.canIngest(source.id())) {
             throw new LivemirrorException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
-                    "role \"%s\" may not ingest into source \"%s\"".formatted(role.name(), name));
+                    "role \"%s\" may not ingest into source \"%s\"".formatted(role.name(), source.name()));
         }
         if (source.postgres() != null) {
             throw new LivemirrorException(
                     SqlState.WRONG_OBJECT_TYPE,
-                    "source \"%s\" follows PostgreSQL, so a client cannot push its log".formatted(name));
-        }
-        return source;
-    }
-
-    private void openStream(RoleDefinition role, SourceDefinition source) {
-        if (socket.isActive()) {
-            roleId = role.id();
-            sourceId = source.id();
-            codec.allowBatches();
-            stream = ingestService.openStream(source.id(), this);
+                    "source \"%s\" follows PostgreSQL, so a client cannot push its log".formatted(source.name()));
         }
     }
 
-    /** Applies a REVOKE or DROP ROLE to a stream that is already open. */
-    private void checkStillAuthorized() {
+    private void startSession(RoleDefinition role) {
+        roleId = role.id();
+        codec.allowBatches();
+        link = new SessionLink(socket);
+        sendKeepAlive();
+    }
+
+    /** Checks every message, so that a REVOKE or DROP ROLE also ends an open epoch. */
+    private boolean rejectIfUnauthorized(Envelope envelope) {
         Catalog catalog = catalogs.getCatalog();
-        if (catalog.version() != authorizedVersion) {
-            RoleDefinition role = catalog.roles().get(roleId);
-            if (role == null || (catalog.sources().containsKey(sourceId) && !role.canIngest(sourceId))) {
+        RoleDefinition role = catalog.roles().get(roleId);
+        SourceDefinition source = catalog.sources().get(envelope.sourceId());
+        if (source == null || envelope.senderId() == 0) {
+            // The log reports a dropped source. The sender repeats its message for one that this node does not know
+            // yet.
+            return source != null || envelope.sourceId() >= catalog.nextId();
+        }
+        try {
+            if (role == null || !role.canIngest(source.id())) {
                 throw new LivemirrorException(
                         SqlState.INSUFFICIENT_PRIVILEGE, "the right to ingest into this source was revoked");
             }
-            authorizedVersion = catalog.version();
+            checkAuthorized(role, source);
+            return false;
+        } catch (LivemirrorException e) {
+            StreamMessage rejected =
+                    new StreamMessage.Rejected(catalog.version(), IngestMessage.Failure.fromException(e));
+            SessionLink.writeFrame(socket, List.of(new Envelope(envelope.sourceId(), envelope.senderId(), rejected)));
+            return true;
         }
+    }
+
+    private IngestMessage.Directory createDirectory(Catalog catalog, int sourceId) {
+        Map<Integer, String> addresses = catalog.nodes().values().stream()
+                .collect(Collectors.toMap(NodeDefinition::id, IngestConnection::formatAddress));
+        return new IngestMessage.Directory(host.getNodeId(), addresses, sourceId, catalog.version());
     }
 
     /** Sends a message and leaves closing to the client, because a close with unread batches would reset the connection. */
@@ -237,7 +211,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
         var timeout = socket.eventLoop()
                 .schedule(
                         () -> {
-                            if (stream == null || isEnded) {
+                            if (link == null || isEnded) {
                                 var _ = socket.close();
                             }
                         },
@@ -249,11 +223,20 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private void sendKeepAlives() {
         if (socket.isActive() && !isEnded) {
             if (socket.isWritable()) {
-                var _ = socket.writeAndFlush(new IngestMessage.KeepAlive());
+                sendKeepAlive();
             }
             var _ = socket.eventLoop()
                     .schedule(this::sendKeepAlives, KEEP_ALIVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    private void sendKeepAlive() {
+        Catalog catalog = catalogs.getCatalog();
+        if (link != null && !catalog.nodes().equals(announcedNodes)) {
+            announcedNodes = catalog.nodes();
+            var _ = socket.write(createDirectory(catalog, 0));
+        }
+        var _ = socket.writeAndFlush(new IngestMessage.KeepAlive(host.getSteadyMicros()));
     }
 
     private static String formatAddress(NodeDefinition node) {

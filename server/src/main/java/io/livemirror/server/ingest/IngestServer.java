@@ -1,7 +1,7 @@
 package io.livemirror.server.ingest;
 
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.source.IngestService;
+import io.livemirror.cluster.source.SourceHost;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.transport.EventLoops;
 import io.livemirror.protocol.transport.Listeners;
@@ -22,13 +22,12 @@ public final class IngestServer implements AutoCloseable {
             int threadCount,
             CatalogService catalogs,
             Authenticator authenticator,
-            IngestService ingestService)
+            SourceHost host)
             throws IOException {
         eventLoops = EventLoops.createForNode("ingest", threadCount);
         Listeners.listen(eventLoops, address, tls, socket -> {
             IngestCodec codec = IngestCodec.createForServer();
-            socket.pipeline()
-                    .addLast(codec, new IngestConnection(socket, codec, catalogs, authenticator, ingestService));
+            socket.pipeline().addLast(codec, new IngestConnection(socket, codec, catalogs, authenticator, host));
         });
     }
 

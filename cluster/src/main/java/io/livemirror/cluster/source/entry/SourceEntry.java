@@ -7,7 +7,19 @@ import java.util.SortedMap;
 public sealed interface SourceEntry {
     /** Returns whether the entry discards the fragments and parts of an incomplete transaction. */
     default boolean abandonsTransaction() {
-        return this instanceof Abandon || this instanceof Finish;
+        return this instanceof Abandon
+                || this instanceof Finish
+                || (this instanceof Skip skip && !skip.insideTransaction());
+    }
+
+    /** Returns whether the leader writes the entry, also during an epoch. */
+    default boolean isControl() {
+        return !(this instanceof Changes
+                || this instanceof Skip
+                || this instanceof Part
+                || this instanceof Open
+                || this instanceof Close
+                || this instanceof Abandon);
     }
 
     /**
@@ -16,15 +28,42 @@ public sealed interface SourceEntry {
      *
      * @param timestampFloor the lowest commit timestamp; lower ones are raised
      * @param progress the source's progress after this entry
+     * @param endsBatch is false if the batch continues with a fragment in the next entry
      */
-    record Changes(int startIndex, int endIndex, boolean incomplete, long timestampFloor, SourceProgress progress)
-            implements SourceEntry {}
+    record Changes(
+            int startIndex,
+            int endIndex,
+            Fragments fragments,
+            boolean endsBatch,
+            long timestampFloor,
+            SourceProgress progress)
+            implements SourceEntry {
+        public boolean incomplete() {
+            return fragments.count() > 0;
+        }
+    }
+
+    /** A batch that adds nothing, such as a redelivered one. Its parts do not count as the start of a transaction. */
+    record Skip(boolean insideTransaction) implements SourceEntry {}
 
     /** The body is a part of a large batch. The {@link Changes} that follows the last part has no body of its own. */
     record Part(boolean first) implements SourceEntry {}
 
-    /** Gives the log to a sender, and fences those of lower generations. */
-    record Open(long senderId, long generation) implements SourceEntry {}
+    /**
+     * Starts an epoch, and fences the senders of lower generations. See {@code StreamMessage} for the fields.
+     *
+     * @param term the epoch ends with this Raft term at the latest
+     * @param senderId is 0 for a sender inside the leader's process
+     * @param secret authenticates the control entries that pass through the sender, which never learns it
+     */
+    record Open(long epochId, long term, long senderId, long generation, long attemptNumber, long streamId, long secret)
+            implements SourceEntry {}
+
+    /** Ends an epoch. */
+    record Close() implements SourceEntry {}
+
+    /** Follows every item that the sender had numbered when the leader asked for it. */
+    record Barrier() implements SourceEntry {}
 
     /** Discards the fragments of the incomplete transaction, if there is one. */
     record Abandon() implements SourceEntry {}

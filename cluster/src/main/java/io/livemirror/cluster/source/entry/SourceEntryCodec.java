@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -28,6 +29,9 @@ public final class SourceEntryCodec {
     private static final byte CHECKPOINT = 7;
     private static final byte PART = 8;
     private static final byte OPEN = 9;
+    private static final byte CLOSE = 10;
+    private static final byte SKIP = 11;
+    private static final byte BARRIER = 12;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     private SourceEntryCodec() {}
@@ -35,10 +39,16 @@ public final class SourceEntryCodec {
     public static byte[] encode(SourceEntry entry) {
         ByteBuffer encoded = switch (entry) {
             case SourceEntry.Changes changes -> {
-                ByteBuffer target =
-                        allocate(CHANGES, 2 * Integer.BYTES + 1 + Long.BYTES + SourceProgress.ENCODED_BYTES);
+                ByteBuffer target = allocate(
+                        CHANGES,
+                        2 * Integer.BYTES
+                                + 1
+                                + Long.BYTES
+                                + Fragments.MAX_ENCODED_BYTES
+                                + SourceProgress.ENCODED_BYTES);
                 target.putInt(changes.startIndex()).putInt(changes.endIndex());
-                Fields.putBoolean(target, changes.incomplete());
+                changes.fragments().encode(target);
+                Fields.putBoolean(target, changes.endsBatch());
                 changes.progress().encode(target.putLong(changes.timestampFloor()));
                 yield target;
             }
@@ -59,8 +69,10 @@ public final class SourceEntryCodec {
                 yield target;
             }
             case SourceEntry.Part part -> allocate(PART, 1).put((byte) (part.first() ? 1 : 0));
-            case SourceEntry.Open open ->
-                allocate(OPEN, 2 * Long.BYTES).putLong(open.senderId()).putLong(open.generation());
+            case SourceEntry.Open open -> Epoch.encodeOpen(open, allocate(OPEN, Epoch.OPEN_BYTES));
+            case SourceEntry.Close _ -> allocate(CLOSE, 0);
+            case SourceEntry.Skip skip -> allocate(SKIP, 1).put((byte) (skip.insideTransaction() ? 1 : 0));
+            case SourceEntry.Barrier _ -> allocate(BARRIER, 0);
             case SourceEntry.Abandon _ -> allocate(ABANDON, 0);
             case SourceEntry.Finish _ -> allocate(FINISH, 0);
             case SourceEntry.AssignUploader _ -> allocate(ASSIGN_UPLOADER, 0);
@@ -85,7 +97,8 @@ public final class SourceEntryCodec {
                 new SourceEntry.Changes(
                         source.getInt(),
                         source.getInt(),
-                        Fields.getBoolean(source),
+                        header[0] == 1 ? new Fragments(source.get(), 0, 0) : Fragments.decode(source),
+                        header[0] > 1 && Fields.getBoolean(source),
                         source.getLong(),
                         SourceProgress.decode(source));
             case TABLES ->
@@ -95,7 +108,10 @@ public final class SourceEntryCodec {
                         Stream.generate(source::getInt).limit(source.getInt()).toList());
             case CHECKPOINT -> new SourceEntry.Checkpoint(source.getLong(), getText(source));
             case PART -> new SourceEntry.Part(Fields.getBoolean(source));
-            case OPEN -> new SourceEntry.Open(source.getLong(), source.getLong());
+            case OPEN -> Epoch.decodeOpen(source);
+            case CLOSE -> new SourceEntry.Close();
+            case SKIP -> new SourceEntry.Skip(Fields.getBoolean(source));
+            case BARRIER -> new SourceEntry.Barrier();
             case ABANDON -> new SourceEntry.Abandon();
             case FINISH -> new SourceEntry.Finish();
             case ASSIGN_UPLOADER -> new SourceEntry.AssignUploader();
@@ -108,15 +124,19 @@ public final class SourceEntryCodec {
         SourceState state = snapshot.state();
         byte[] name = Objects.requireNonNullElse(snapshot.checkpointName(), "").getBytes(StandardCharsets.UTF_8);
         int intCount = 2 + 2 * state.tableVersions().size();
-        ByteBuffer target = ByteBuffer.allocate(
-                3 + SourceProgress.ENCODED_BYTES + 3 * Long.BYTES + intCount * Integer.BYTES + name.length);
+        ByteBuffer target = ByteBuffer.allocate(3
+                + SourceProgress.ENCODED_BYTES
+                + Epoch.MAX_ENCODED_BYTES
+                + Long.BYTES
+                + intCount * Integer.BYTES
+                + name.length);
         state.progress().encode(target.put(VERSION));
         Fields.putBoolean(target, state.insideTransaction());
         Fields.putBoolean(target, state.finished());
         putVersions(target.putLong(state.catalogVersion()), state.tableVersions());
-        target.putLong(state.sender().senderId()).putLong(state.sender().generation());
+        state.epoch().encode(target);
         Fields.putBytes(target, name);
-        return target.array();
+        return Arrays.copyOf(target.array(), target.position());
     }
 
     public static SourceSnapshot decodeSnapshot(byte[] data) {
@@ -130,7 +150,7 @@ public final class SourceEntryCodec {
                 Fields.getBoolean(source),
                 source.getLong(),
                 getVersions(source),
-                data[0] == 1 ? SourceState.INITIAL.sender() : new SourceEntry.Open(source.getLong(), source.getLong()));
+                data[0] == 1 ? Epoch.NONE : Epoch.decode(source));
         String name = getText(source);
         return new SourceSnapshot(state, name.isEmpty() ? null : name);
     }

@@ -16,25 +16,24 @@ public record SourceState(
         boolean finished,
         long catalogVersion,
         SortedMap<Integer, Integer> tableVersions,
-        SourceEntry.Open sender) {
-    public static final SourceState INITIAL = new SourceState(
-            SourceProgress.INITIAL, false, false, 0, Collections.emptySortedMap(), new SourceEntry.Open(0, 0));
+        Epoch epoch) {
+    public static final SourceState INITIAL =
+            new SourceState(SourceProgress.INITIAL, false, false, 0, Collections.emptySortedMap(), Epoch.NONE);
 
     public SourceState apply(SourceEntry entry) {
+        Epoch next = epoch.apply(entry);
         return switch (entry) {
             case SourceEntry.Changes changes ->
                 new SourceState(
-                        changes.progress(), changes.incomplete(), finished, catalogVersion, tableVersions, sender);
-            case SourceEntry.Part _ -> new SourceState(progress, true, finished, catalogVersion, tableVersions, sender);
-            case SourceEntry.Open open ->
-                new SourceState(progress, insideTransaction, finished, catalogVersion, tableVersions, open);
-            case SourceEntry.Abandon _ ->
-                new SourceState(progress, false, finished, catalogVersion, tableVersions, sender);
-            case SourceEntry.Finish _ -> new SourceState(progress, false, true, catalogVersion, tableVersions, sender);
+                        changes.progress(), changes.incomplete(), finished, catalogVersion, tableVersions, next);
+            case SourceEntry.Part _ -> withEpoch(next, true);
+            case SourceEntry.Skip _, SourceEntry.Abandon _ ->
+                withEpoch(next, next.fragments().count() > 0);
+            case SourceEntry.Finish _ -> new SourceState(progress, false, true, catalogVersion, tableVersions, next);
             case SourceEntry.Tables tables ->
                 new SourceState(
-                        progress, insideTransaction, finished, tables.catalogVersion(), tables.tableVersions(), sender);
-            case SourceEntry.AssignUploader _, SourceEntry.Announcement _, SourceEntry.Checkpoint _ -> this;
+                        progress, insideTransaction, finished, tables.catalogVersion(), tables.tableVersions(), next);
+            default -> withEpoch(next, insideTransaction);
         };
     }
 
@@ -48,5 +47,9 @@ public record SourceState(
             }
         }
         return state;
+    }
+
+    private SourceState withEpoch(Epoch newEpoch, boolean isInsideTransaction) {
+        return new SourceState(progress, isInsideTransaction, finished, catalogVersion, tableVersions, newEpoch);
     }
 }

@@ -1,20 +1,25 @@
 package io.livemirror.cluster.source.ingest;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.source.entry.BatchAssembler;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.raft.EntryReader;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Validates one large batch on its own thread, once the node has memory for it. A batch in parts is first read back from
  * the end of the log. For the log thread.
  */
 final class BackgroundValidation {
-    private final IncomingBatch batch;
+    final IncomingBatch batch;
+
+    private final @Nullable Catalog olderCatalog;
     private final RaftGroup group;
     private final IngestEnvironment environment;
     private final BatchAssembler assembler;
@@ -24,8 +29,11 @@ final class BackgroundValidation {
     private boolean started;
     private boolean finished;
 
-    BackgroundValidation(IncomingBatch batch, RaftGroup group, IngestEnvironment environment) {
+    /** Validates against {@code olderCatalog}, or against the newest one if that is null. */
+    BackgroundValidation(
+            IncomingBatch batch, @Nullable Catalog olderCatalog, RaftGroup group, IngestEnvironment environment) {
         this.batch = batch;
+        this.olderCatalog = olderCatalog;
         this.group = group;
         this.environment = environment;
         assembler = new BatchAssembler(
@@ -46,7 +54,7 @@ final class BackgroundValidation {
         byte[] wholeBatch = batch.part == null ? batch.encoded : assembler.takeBatch();
         environment.validationExecutor().execute(() -> {
             if (wholeBatch.length > 0) {
-                batch.validateBytes(wholeBatch, environment.catalogs(), false);
+                validateBytes(wholeBatch);
             }
             environment.logExecutor().execute(() -> {
                 finished = true;
@@ -57,9 +65,25 @@ final class BackgroundValidation {
         return false;
     }
 
-    void cancel() {
+    /** Returns false if the validation is running, and will free its memory by itself. */
+    boolean tryCancel() {
         if (!started) {
             assembler.release();
+        }
+        return !started || finished;
+    }
+
+    private void validateBytes(byte[] wholeBatch) {
+        batch.validateBytes(
+                wholeBatch, olderCatalog == null ? environment.catalogs().getCatalog() : olderCatalog, false);
+        if (olderCatalog == null && batch.hasUnknownTable()) {
+            try {
+                batch.validateBytes(wholeBatch, environment.catalogs().refresh(), false);
+            } catch (LivemirrorException e) {
+                batch.isErrorTemporary = true;
+            }
+        } else {
+            batch.isErrorTemporary = olderCatalog != null && batch.error != null;
         }
     }
 

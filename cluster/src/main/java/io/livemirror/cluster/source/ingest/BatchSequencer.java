@@ -1,10 +1,9 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.cluster.source.entry.Fragments;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
-import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.BatchHeader;
@@ -12,86 +11,72 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the rules of the change log to the batches of one stream: deduplication, gaps, resets, future timestamps,
- * raised timestamps and heartbeats. It works against the tail of the leader's log, not the saved position, because
- * the entries in between will be saved unless this leader is replaced, which ends the stream.
+ * Applies the rules of the change log to a batch: deduplication, gaps, resets, raised timestamps and heartbeats. The entries
+ * are a function of the batch and the log before it, so all members compute the same ones. Only the contact, which says
+ * when a member received the batch, differs between them.
  */
 final class BatchSequencer {
-    private static final long MAX_FUTURE_MICROS = TimeUnit.SECONDS.toMicros(5);
+    private BatchSequencer() {}
 
-    private final SteadyClock clock;
-    private int loggedFragmentCount;
-    private long fragmentTimestamp;
-    private long fragmentChangeCount;
-
-    /** The entries to log for one batch, and the error that ends the stream after them. */
-    record Result(
-            List<SourceEntry.Changes> entries, @Nullable LivemirrorException error) {}
-
-    BatchSequencer(SteadyClock clock) {
-        this.clock = clock;
-    }
-
-    /** Returns whether this stream has logged a part of a transaction and not its commit. */
-    boolean isInsideTransaction() {
-        return loggedFragmentCount > 0;
-    }
-
-    Result sequenceBatch(SourceState tail, SourceClock sourceClock, IncomingBatch incoming, ValidBatch valid) {
-        BatchHeader batch = valid.header();
-        SourceProgress progress = tail.progress();
-        long[] timestamps = batch.commitTimestamps();
-        int startIndex = Math.clamp(progress.sequence() + 1 - batch.firstSequence(), 0, timestamps.length);
+    /** Returns why {@code batch} cannot follow {@code tail}, or null. */
+    static @Nullable LivemirrorException findError(SourceState tail, BatchHeader batch, long wallMicros) {
+        int startIndex = countRedelivered(tail, batch);
         LivemirrorException error = checkContinuity(tail, batch, startIndex);
         if (error != null || tail.finished()) {
-            return new Result(List.of(), error);
+            return error;
         }
-        long latestMicros = clock.getWallMicros() + MAX_FUTURE_MICROS;
-        int endIndex = startIndex;
-        while (endIndex < timestamps.length && timestamps[endIndex] <= latestMicros) {
-            endIndex++;
+        long latestMicros = wallMicros + BatchHeader.MAX_FUTURE_MICROS;
+        for (int index = startIndex; index < batch.getTransactionCount(); index++) {
+            if (batch.commitTimestamps()[index] > latestMicros) {
+                String subject = "commit_timestamp of sequence " + (batch.firstSequence() + index);
+                return createFutureError(subject, batch.commitTimestamps()[index], wallMicros);
+            }
         }
-        if (endIndex < timestamps.length) {
-            String subject = "commit_timestamp of sequence " + (batch.firstSequence() + endIndex);
-            error = createFutureError(subject, timestamps[endIndex]);
-        } else if (batch.heartbeatTimestamp() > latestMicros) {
-            error = createFutureError("heartbeat timestamp", batch.heartbeatTimestamp());
-        }
-        if (error != null && !incoming.position.equals(SenderPosition.NONE)) {
-            // The position follows the whole batch, so it would be wrong for a part.
-            return new Result(List.of(), error);
-        }
-        boolean hasFragment = error == null && batch.endsInsideTransaction() && startIndex < endIndex;
-        int completeEndIndex = hasFragment ? endIndex - 1 : endIndex;
-        List<SourceEntry.Changes> entries = new ArrayList<>(2);
+        return batch.heartbeatTimestamp() > latestMicros
+                ? createFutureError("heartbeat timestamp", batch.heartbeatTimestamp(), wallMicros)
+                : null;
+    }
 
+    /** Returns the entries of a batch without an error. A log that has only the first of two gets the second. */
+    static List<SourceEntry.Changes> sequenceBatch(
+            SourceState tail, SourceClock sourceClock, IncomingBatch incoming, ValidBatch valid) {
+        if (tail.finished()) {
+            return List.of();
+        }
+        BatchHeader batch = valid.header();
+        SourceProgress progress = tail.progress();
+        Fragments fragments = tail.epoch().fragments();
+        long[] timestamps = batch.commitTimestamps();
+        int startIndex = countRedelivered(tail, batch);
+        boolean hasFragment = batch.endsInsideTransaction() && startIndex < timestamps.length;
+        int completeEndIndex = hasFragment ? timestamps.length - 1 : timestamps.length;
+
+        List<SourceEntry.Changes> entries = new ArrayList<>(2);
         long floor = progress.computeTimestampFloor();
         long sequence = progress.sequence() + completeEndIndex - startIndex;
         long commitMicros = progress.commitMicros();
         long watermarkMicros = progress.watermarkMicros();
         long changeCount = 0;
         for (int index = startIndex; index < completeEndIndex; index++) {
-            changeCount += valid.changeCounts()[index] + (isInsideTransaction() ? fragmentChangeCount : 0);
+            changeCount += valid.changeCounts()[index] + fragments.changeCount();
             commitMicros = Math.max(Math.max(floor, commitMicros), timestamps[index]);
             // The next transaction may have the same timestamp.
             watermarkMicros = commitMicros - 1;
-            loggedFragmentCount = 0;
+            fragments = Fragments.NONE;
         }
         boolean isCurrentHeartbeat = false;
-        if (batch.hasHeartbeat() && error == null && !isInsideTransaction()) {
+        if (batch.hasHeartbeat() && fragments.count() == 0) {
             isCurrentHeartbeat = batch.getLastSequence() == sequence;
             watermarkMicros = Math.max(watermarkMicros, batch.heartbeatTimestamp());
             watermarkMicros = isCurrentHeartbeat ? Math.max(watermarkMicros, commitMicros) : watermarkMicros;
         }
         // A heartbeat that advances nothing is still logged, because it proves that the source is in contact.
         if (startIndex < completeEndIndex || isCurrentHeartbeat || watermarkMicros > progress.watermarkMicros()) {
-            long receivedMicros = Math.max(
-                    startIndex < completeEndIndex ? commitMicros : Long.MIN_VALUE,
-                    error == null ? batch.heartbeatTimestamp() : Long.MIN_VALUE);
+            long receivedMicros =
+                    Math.max(startIndex < completeEndIndex ? commitMicros : Long.MIN_VALUE, batch.heartbeatTimestamp());
             progress = new SourceProgress(
                     sequence,
                     commitMicros,
@@ -99,21 +84,26 @@ final class BatchSequencer {
                     progress.changeCount() + changeCount,
                     sourceClock.recordContact(receivedMicros, incoming.receiptMicros),
                     incoming.position);
-            entries.add(new SourceEntry.Changes(startIndex, completeEndIndex, false, floor, progress));
+            entries.add(new SourceEntry.Changes(
+                    startIndex, completeEndIndex, Fragments.NONE, !hasFragment, floor, progress));
         }
         // A fragment gets its own entry, so that replay and checkpoints can stop before it.
         if (hasFragment) {
-            fragmentChangeCount =
-                    valid.changeCounts()[completeEndIndex] + (isInsideTransaction() ? fragmentChangeCount : 0);
-            loggedFragmentCount++;
-            fragmentTimestamp = timestamps[completeEndIndex];
+            fragments = new Fragments(
+                    fragments.count() + 1,
+                    timestamps[completeEndIndex],
+                    fragments.changeCount() + valid.changeCounts()[completeEndIndex]);
             entries.add(new SourceEntry.Changes(
-                    completeEndIndex, endIndex, true, progress.computeTimestampFloor(), progress));
+                    completeEndIndex, timestamps.length, fragments, true, progress.computeTimestampFloor(), progress));
         }
-        return new Result(entries, error);
+        return entries;
     }
 
-    private @Nullable LivemirrorException checkContinuity(SourceState tail, BatchHeader batch, int startIndex) {
+    private static int countRedelivered(SourceState tail, BatchHeader batch) {
+        return Math.clamp(tail.progress().sequence() + 1 - batch.firstSequence(), 0, batch.getTransactionCount());
+    }
+
+    private static @Nullable LivemirrorException checkContinuity(SourceState tail, BatchHeader batch, int startIndex) {
         SourceProgress progress = tail.progress();
         long[] timestamps = batch.commitTimestamps();
         if (batch.firstSequence() > progress.sequence() + 1) {
@@ -146,21 +136,22 @@ final class BatchSequencer {
                     "the source is finished and does not accept sequence " + (progress.sequence() + 1));
         }
         int fragmentIndex = startIndex == 0 ? batch.fragmentIndex() : 0;
-        if (fragmentIndex != loggedFragmentCount
-                || (isInsideTransaction() && timestamps[startIndex] != fragmentTimestamp)) {
+        Fragments fragments = tail.epoch().fragments();
+        if (fragmentIndex != fragments.count()
+                || (fragmentIndex > 0 && timestamps[startIndex] != fragments.commitTimestamp())) {
             return createError(
                     SqlState.PROTOCOL_VIOLATION,
-                    "fragment %d of sequence %d does not continue the %d fragments that this connection has sent"
-                            .formatted(fragmentIndex, progress.sequence() + 1, loggedFragmentCount));
+                    "fragment %d of sequence %d does not continue the %d fragments that this stream has sent"
+                            .formatted(fragmentIndex, progress.sequence() + 1, fragments.count()));
         }
         return null;
     }
 
-    private LivemirrorException createFutureError(String subject, long timestampMicros) {
+    private static LivemirrorException createFutureError(String subject, long timestampMicros, long wallMicros) {
         return createError(
                 SqlState.DATETIME_FIELD_OVERFLOW,
                 "%s is %s, more than 5 s ahead of the cluster's clock (%s)"
-                        .formatted(subject, formatTimestamp(timestampMicros), formatTimestamp(clock.getWallMicros())));
+                        .formatted(subject, formatTimestamp(timestampMicros), formatTimestamp(wallMicros)));
     }
 
     private static LivemirrorException createError(SqlState state, String message) {

@@ -1,7 +1,6 @@
 package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -18,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, off the log thread, that one batch can be replayed. */
 final class BatchValidator implements SchemaResolver {
-    private final CatalogService catalogs;
+    private final Catalog catalog;
     private final List<WrittenTable> tables = new ArrayList<>();
 
-    BatchValidator(CatalogService catalogs) {
-        this.catalogs = catalogs;
+    BatchValidator(Catalog catalog) {
+        this.catalog = catalog;
     }
 
     ValidBatch validateBatch(byte[] encoded, boolean keepsDecoded) {
@@ -33,7 +32,7 @@ final class BatchValidator implements SchemaResolver {
                 changeCounts[transactionIndex]++;
             }
         }
-        return new ValidBatch(batch.header(), changeCounts, tables, catalogs.getCatalog(), keepsDecoded ? batch : null);
+        return new ValidBatch(batch.header(), changeCounts, tables, catalog, keepsDecoded ? batch : null);
     }
 
     @Override
@@ -43,21 +42,12 @@ final class BatchValidator implements SchemaResolver {
 
     @Override
     public @Nullable TableSchema findSchema(int tableId, int minimumVersion) {
-        Catalog catalog = catalogs.getCatalog();
-        if (isUnknown(catalog, tableId, minimumVersion)) {
-            catalog = catalogs.refresh();
-        }
-        if (isUnknown(catalog, tableId, minimumVersion)) {
+        TableDefinition table = catalog.tables().get(tableId);
+        if (table == null ? tableId >= catalog.nextId() : table.schema().version() < minimumVersion) {
             throw new LivemirrorException(
                     SqlState.UNDEFINED_TABLE,
                     "the catalog has no tableId=%d with schemaVersion=%d".formatted(tableId, minimumVersion));
         }
-        TableDefinition table = catalog.tables().get(tableId);
         return table == null ? null : table.schema();
-    }
-
-    private static boolean isUnknown(Catalog catalog, int tableId, int minimumVersion) {
-        TableDefinition table = catalog.tables().get(tableId);
-        return table == null ? tableId >= catalog.nextId() : table.schema().version() < minimumVersion;
     }
 }

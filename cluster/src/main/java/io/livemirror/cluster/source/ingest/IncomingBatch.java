@@ -1,6 +1,6 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -24,6 +24,9 @@ final class IncomingBatch {
     volatile @Nullable ValidBatch valid;
     volatile @Nullable LivemirrorException error;
 
+    /** Whether the error only means that this member's log or catalog lacks a definition. */
+    volatile boolean isErrorTemporary;
+
     IncomingBatch(byte[] encoded, SenderPosition position, long receiptMicros) {
         this.encoded = encoded;
         this.position = position;
@@ -32,10 +35,12 @@ final class IncomingBatch {
     }
 
     /** Validates the batch on the calling thread, unless that would delay the other sources of the thread. */
-    void validateIfSmall(CatalogService catalogs, boolean keepsDecoded) {
+    void validateIfSmall(Catalog catalog, boolean keepsDecoded) {
         try {
             if (part == null && ChangeBatchCodec.readDecodedBytes(encoded) <= MAX_INLINE_BYTES) {
-                validateBytes(encoded, catalogs, keepsDecoded);
+                validateBytes(encoded, catalog, keepsDecoded);
+                // Reading a newer catalog can block.
+                error = hasUnknownTable() ? null : error;
             }
         } catch (LivemirrorException e) {
             error = e;
@@ -43,7 +48,8 @@ final class IncomingBatch {
     }
 
     /** Sets {@code valid} or {@code error} from the whole batch. */
-    void validateBytes(byte[] wholeBatch, CatalogService catalogs, boolean keepsDecoded) {
+    void validateBytes(byte[] wholeBatch, Catalog catalog, boolean keepsDecoded) {
+        error = null;
         try {
             if (part != null
                     && (ChangeBatchCodec.readDecodedBytes(wholeBatch) != part.decodedBytes()
@@ -54,9 +60,19 @@ final class IncomingBatch {
                         SqlState.PROTOCOL_VIOLATION,
                         "a batch in parts must have one transaction and its declared size");
             }
-            valid = new BatchValidator(catalogs).validateBatch(wholeBatch, keepsDecoded);
+            valid = new BatchValidator(catalog).validateBatch(wholeBatch, keepsDecoded);
         } catch (LivemirrorException e) {
             error = e;
         }
+    }
+
+    boolean hasUnknownTable() {
+        LivemirrorException cause = error;
+        return cause != null && cause.getSqlState() == SqlState.UNDEFINED_TABLE;
+    }
+
+    void discardDecoded() {
+        ValidBatch result = valid;
+        valid = result == null ? null : result.withoutDecoded();
     }
 }

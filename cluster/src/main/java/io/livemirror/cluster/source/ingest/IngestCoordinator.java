@@ -2,136 +2,184 @@ package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceState;
-import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
-import java.util.concurrent.TimeUnit;
+import io.livemirror.protocol.ingest.StreamMessage;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the one current stream of a source on this node, or redirects it to the leader. Runs on the log thread. */
+/** Connects the senders of one source to this node's member of its log. For the log thread. */
 public final class IngestCoordinator {
-    /** How long a stream waits for an election to end before its sender is told to try any node. */
-    private static final long ELECTION_WAIT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+    /** A sender repeats its request every 100 ms. Every member keeps it, so that the winner of an election can open at once. */
+    private static final long REQUEST_TIMEOUT_MICROS = 500_000;
+
+    private static final long SILENCE_TIMEOUT_MICROS = 10_000_000;
+
+    private static final int MAX_STREAM_COUNT = 8;
 
     private final RaftGroup group;
-    private final SteadyClock clock;
-    private @Nullable SenderStream stream;
-    private boolean opened;
-    private long openTerm;
-    private long leaderKnownMicros;
+    private final LogTail tail;
+    private final IngestEnvironment environment;
+    private final BatchAppender appender;
+    private final Map<Long, RemoteStream> streams = new LinkedHashMap<>();
+    private @Nullable EpochController controller;
+    private @Nullable LocalStream local;
     private @Nullable String error;
     private long errorSequence;
 
-    public IngestCoordinator(RaftGroup group, SteadyClock clock) {
+    public IngestCoordinator(RaftGroup group, LogTail tail, IngestEnvironment environment) {
         this.group = group;
-        this.clock = clock;
+        this.tail = tail;
+        this.environment = environment;
+        appender = new BatchAppender(group, tail, environment);
     }
 
-    /**
-     * Makes {@code newStream} the current stream, unless it is a late request of the current stream's sender. The frames
-     * that the previous stream has not logged are discarded.
-     */
-    public void attach(SenderStream newStream, SourceState committedState) {
-        if (newStream.isSupersededIn(committedState)) {
-            newStream.reject(createSupersededError());
-            return;
+    public void attachLocalStream(LocalStream stream) {
+        if (local != null) {
+            local.reject(IngestErrors.createSuperseded());
         }
-        if (stream != null && (newStream.precedes(stream) || newStream.isOlderThan(stream))) {
-            newStream.redirect(group.getLeaderId());
-            return;
-        }
-        rejectStream(createSupersededError());
-        stream = newStream;
-        opened = false;
-        newStream.setInputListener(group::markChanged);
+        local = stream;
+        stream.setInputListener(group::markChanged);
         group.markChanged();
     }
 
-    /**
-     * Logs and acknowledges what it can.
-     *
-     * @param tail is null unless this member leads
-     * @param savedIndex the last entry that may be acknowledged
-     */
-    public void process(@Nullable LogTail tail, long savedIndex) {
-        redirectIfObsolete(tail);
-        if (tail == null) {
-            return;
+    public void receiveMessage(IncomingMessage incoming) {
+        if (streams.size() >= MAX_STREAM_COUNT && !streams.containsKey(incoming.envelope.senderId())) {
+            streams.remove(
+                    Collections.min(streams.values(), Comparator.comparingLong(other -> other.contactMicros)).senderId);
         }
-        if (stream != null && !opened && stream.isSupersededIn(tail.getState())) {
-            stream.reject(createSupersededError());
-            stream = null;
+        RemoteStream stream = streams.computeIfAbsent(incoming.envelope.senderId(), _ -> new RemoteStream(incoming));
+        stream.contactMicros = environment.clock().getMicros();
+        stream.receiveMessage(incoming, RemoteStream.computeWindowBytes(group));
+        if (incoming.envelope.message() instanceof StreamMessage.OpenRequest && !group.isLeader()) {
+            stream.sendMessage(new StreamMessage.Redirect(group.listPeerIds()));
         }
-        if (stream != null && group.canAppend()) {
-            if (!opened) {
-                opened = true;
-                openTerm = group.getTerm();
-                stream.open(tail);
-            }
-            stream.logBatches(tail);
-        }
-        if (group.canAppend()
-                && tail.getState().insideTransaction()
-                && (stream == null || !stream.canCompleteTransaction())) {
-            tail.append(new SourceEntry.Abandon(), LogEntry.NO_BYTES);
-        }
-        long sequence = tail.getState().progress().sequence();
-        LivemirrorException rejection = stream == null ? null : stream.acknowledge(savedIndex);
-        if (rejection != null) {
-            error = rejection.getMessage();
-            errorSequence = sequence;
-        } else if (sequence > errorSequence) {
-            error = null;
-        }
+        group.markChanged();
     }
 
-    /** Returns the latest rejection, unless a transaction has been accepted since. */
+    /** Takes in what Raft has changed. Returns the writer of control entries, or null unless this member leads. */
+    public @Nullable ControlWriter followLog(SourceState committedState) {
+        if (controller != null && controller.control.tenure != group.getTenure()) {
+            controller = null;
+            tail.setControlListener(_ -> {});
+        }
+        tail.followLog(committedState);
+        if (controller == null && group.isLeader()) {
+            controller = new EpochController(group, tail, environment, streams);
+            tail.setControlListener(controller.control::completeRequest);
+        }
+        return controller == null ? null : controller.control;
+    }
+
+    /** Logs what it can, and acknowledges the entries up to {@code savedIndex}, after which the log has {@code savedState}. */
+    public void advanceStreams(long savedIndex, SourceState savedState) {
+        expireStreams();
+        appendItems();
+        if (controller != null && group.isLeader()) {
+            controller.advanceEpoch(local);
+        }
+        if (local != null && local.isOpened() && group.canAppend()) {
+            local.appendBatches(group, tail, appender);
+        }
+        if (local != null) {
+            recordError(local.acknowledgeThrough(savedIndex));
+        }
+        for (RemoteStream stream : streams.values()) {
+            stream.reportState(group, tail.getState().epoch(), savedState);
+        }
+        error = tail.getState().progress().sequence() > errorSequence ? null : error;
+    }
+
+    /** Returns the latest refusal, unless a transaction has been accepted since. */
     public @Nullable String getError() {
-        return group.isLeader() ? error : null;
+        return controller != null ? error : null;
     }
 
     public boolean hasSender() {
-        return stream != null && opened && group.isLeader();
+        RemoteStream stream = findCurrentStream();
+        return group.isLeader() && (stream != null ? stream.isConnected() : local != null && local.isOpened());
     }
 
-    /** Ends the current stream, if there is one, with an error. */
-    public void rejectStream(LivemirrorException cause) {
-        if (stream != null) {
-            stream.reject(cause);
-        }
-    }
-
-    private void redirectIfObsolete(@Nullable LogTail tail) {
-        if (stream == null) {
-            return;
-        }
-        if (group.getSuccessorId() != 0) {
-            // The sender reconnects while the successor holds its election.
-            stream.redirect(group.getSuccessorId());
-        }
-        int leaderId = group.getResponsiveLeaderId();
-        if (tail != null) {
-            leaderKnownMicros = clock.getMicros();
-        }
-        boolean obsolete = tail == null || (opened && openTerm != group.getTerm());
-        // A leader that has resigned within its term is cut off, and will not hear the election's result.
-        boolean cutOff = opened && openTerm == group.getTerm();
-        if (obsolete
-                && (leaderId != 0
-                        || cutOff
-                        || clock.getMicros() - Math.max(leaderKnownMicros, stream.getOpenMicros())
-                                > ELECTION_WAIT_MICROS)) {
-            stream.redirect(leaderId);
-        }
-        if (stream.isEnded()) {
-            stream = null;
+    /** Ends all senders with an error. */
+    public void rejectStreams(LivemirrorException cause) {
+        appender.cancelValidation();
+        streams.values().forEach(stream -> stream.reject(cause));
+        if (local != null) {
+            local.reject(cause);
         }
     }
 
-    private static LivemirrorException createSupersededError() {
-        return new LivemirrorException(
-                SqlState.OBJECT_IN_USE, "a newer connection has taken over sending this source's change log");
+    private @Nullable RemoteStream findCurrentStream() {
+        return group.isDelegated() ? streams.get(tail.getState().epoch().open().senderId()) : null;
+    }
+
+    private void expireStreams() {
+        long nowMicros = environment.clock().getMicros();
+        for (Iterator<RemoteStream> iterator = streams.values().iterator(); iterator.hasNext(); ) {
+            RemoteStream stream = iterator.next();
+            if (nowMicros - stream.contactMicros > SILENCE_TIMEOUT_MICROS) {
+                iterator.remove();
+            } else if (nowMicros - stream.contactMicros > REQUEST_TIMEOUT_MICROS) {
+                stream.request = null;
+            }
+        }
+        if (local != null) {
+            local.redirectIfObsolete(group);
+            local = local.isEnded() ? null : local;
+        }
+    }
+
+    private void appendItems() {
+        for (RemoteStream stream = findCurrentStream(); stream != null; stream = findCurrentStream()) {
+            RemoteStream.QueuedItem next = stream.findNextItem(tail.getState().epoch());
+            if (next == null) {
+                break;
+            }
+            if (!tryAppendItem(stream, next.item(), next.batch())) {
+                return;
+            }
+        }
+        if (local == null || !local.isOpened()) {
+            appender.cancelValidation();
+        }
+    }
+
+    private boolean tryAppendItem(RemoteStream stream, StreamMessage.Item item, @Nullable IncomingBatch batch) {
+        if (batch != null) {
+            boolean isAppended = appender.tryAppend(batch);
+            if (!isAppended && appender.hasRefused(batch)) {
+                stream.refuseItem(item, Objects.requireNonNull(batch.error), batch.isErrorTemporary);
+                recordError(batch.isErrorTemporary ? null : batch.error);
+            }
+            return isAppended;
+        }
+        ControlToken token = item.kind() == StreamMessage.Item.CLOSE
+                ? new ControlToken(new SourceEntry.Close(), LogEntry.NO_BYTES)
+                : ControlToken.decode(item.bytes(), tail.getState().epoch());
+        if (token == null) {
+            stream.refuseItem(
+                    item,
+                    new LivemirrorException(
+                            SqlState.PROTOCOL_VIOLATION,
+                            "item %d is not the leader's next control entry".formatted(item.number())),
+                    false);
+            return false;
+        }
+        tail.appendEntry(token.entry(), token.body());
+        return true;
+    }
+
+    private void recordError(@Nullable LivemirrorException refusal) {
+        if (refusal != null) {
+            error = refusal.getMessage();
+            errorSequence = tail.getState().progress().sequence();
+        }
     }
 }

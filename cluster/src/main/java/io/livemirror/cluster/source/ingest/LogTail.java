@@ -1,113 +1,110 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceState;
-import io.livemirror.core.schema.TableSchema;
+import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.protocol.change.ChangeBatch;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Appends a leader's entries during one term, and tracks the state after the last one. */
+/** Follows the end of a member's log, which may be uncommitted, and appends to it. For the log thread. */
 public final class LogTail {
     private static final int MAX_DECODED_COUNT = 8;
 
     private final Queue<DecodedBody> decodedBodies = new ArrayDeque<>();
     private final RaftGroup group;
-    private final long term;
-    private final SourceClock sourceClock;
-    private SourceState state;
-    private long comparedCatalogVersion;
+    private final GroupLog log;
+    private final int nodeId;
+    private final LongSupplier horizonMicros;
+    private LongConsumer controlListener = _ -> {};
+    private @Nullable SourceClock sourceClock;
+    private SourceState state = SourceState.INITIAL;
+    private long index = -1;
+    private long entryTerm;
 
     private record DecodedBody(long index, ChangeBatch batch) {}
 
-    /** Starts from {@code state}, which follows from the whole of the leader's log. */
-    public LogTail(RaftGroup group, SourceState state, int nodeId, LongSupplier horizonMicros) {
-        sourceClock = new SourceClock(nodeId, state.progress(), horizonMicros);
+    public LogTail(RaftGroup group, int nodeId, LongSupplier horizonMicros) {
         this.group = group;
-        this.state = state;
-        term = group.getTerm();
+        this.nodeId = nodeId;
+        this.horizonMicros = horizonMicros;
+        log = group.getLog();
     }
 
-    /** Returns whether this member still leads in the term in which the tail was created. */
-    public boolean isCurrent() {
-        return group.isLeader() && group.getTerm() == term;
-    }
-
-    public SourceState getState() {
-        return state;
-    }
-
-    /** Appends an entry and returns its index. */
-    public long append(SourceEntry entry, byte[] body) {
-        state = state.apply(entry);
-        return group.append(SourceEntryCodec.encode(entry), body);
-    }
-
-    /** Logs the differences between the tables of {@code catalog} and those of the log, unless the log's are newer. */
-    public void defineTables(Catalog catalog) {
-        if (catalog.version() <= Math.max(comparedCatalogVersion, state.catalogVersion())) {
-            return;
-        }
-        comparedCatalogVersion = catalog.version();
-        SortedMap<Integer, Integer> versions = new TreeMap<>();
-        List<TableSchema> changedSchemas = new ArrayList<>();
-        for (TableDefinition table : catalog.tables().values()) {
-            TableSchema schema = table.schema();
-            versions.put(schema.id(), schema.version());
-            if (state.tableVersions().getOrDefault(schema.id(), 0) < schema.version()) {
-                changedSchemas.add(schema);
-            }
-        }
-        if (!versions.equals(state.tableVersions()) || catalog.definitionVersion() > state.catalogVersion()) {
-            List<Integer> droppedIds = state.tableVersions().keySet().stream()
-                    .filter(tableId -> !versions.containsKey(tableId))
-                    .toList();
-            append(
-                    new SourceEntry.Tables(catalog.version(), versions, droppedIds),
-                    SourceEntryCodec.encodeSchemas(changedSchemas));
-        }
-    }
-
-    /** Returns the body of the entry at {@code index} as validation decoded it, or null if that was not kept. */
-    public @Nullable ChangeBatch takeDecoded(long index) {
-        while (!decodedBodies.isEmpty() && decodedBodies.element().index() <= index) {
+    /** Returns the body of the entry at {@code entryIndex} as validation decoded it, or null if that was not kept. */
+    public @Nullable ChangeBatch takeDecoded(long entryIndex) {
+        while (!decodedBodies.isEmpty() && decodedBodies.element().index() <= entryIndex) {
             DecodedBody next = decodedBodies.remove();
-            if (next.index() == index) {
+            if (next.index() == entryIndex) {
                 return next.batch();
             }
         }
         return null;
     }
 
-    void keepDecoded(long index, @Nullable ChangeBatch batch) {
+    SourceState getState() {
+        return state;
+    }
+
+    /** Sets the receiver of the index of each later control entry. */
+    void setControlListener(LongConsumer listener) {
+        controlListener = listener;
+    }
+
+    /** Reads the entries that other members have sent. */
+    void followLog(SourceState committedState) {
+        if (!log.contains(index, entryTerm)) {
+            state = committedState;
+            index = group.getCommitIndex();
+            sourceClock = null;
+            decodedBodies.clear();
+        }
+        while (index < log.getLastIndex()) {
+            SourceEntry entry = SourceEntryCodec.findEntry(log, ++index);
+            if (entry != null) {
+                sourceClock = entry instanceof SourceEntry.Changes ? null : sourceClock;
+                applyEntry(entry);
+            }
+        }
+        publishEnd();
+    }
+
+    /** Appends an entry as the leader, or the sender's next item as any member, and returns its index. */
+    long appendEntry(SourceEntry entry, byte[] body) {
+        index = group.append(SourceEntryCodec.encode(entry), body);
+        applyEntry(entry);
+        publishEnd();
+        return index;
+    }
+
+    void keepDecoded(long entryIndex, @Nullable ChangeBatch batch) {
         if (batch != null && decodedBodies.size() < MAX_DECODED_COUNT) {
-            decodedBodies.add(new DecodedBody(index, batch));
+            decodedBodies.add(new DecodedBody(entryIndex, batch));
         }
     }
 
-    RaftGroup getGroup() {
-        return group;
-    }
-
     SourceClock getSourceClock() {
+        if (sourceClock == null) {
+            sourceClock = new SourceClock(nodeId, state.progress(), horizonMicros);
+        }
         return sourceClock;
     }
 
-    long getLastIndex() {
-        return group.getLog().getLastIndex();
+    private void applyEntry(SourceEntry entry) {
+        state = state.apply(entry);
+        if (entry.isControl()) {
+            controlListener.accept(index);
+        }
     }
 
-    boolean hasBackpressure() {
-        return group.hasBackpressure();
+    private void publishEnd() {
+        entryTerm = log.getEntryTerm(index);
+        group.setDelegated(
+                state.epoch().isOpenIn(group.getTerm()) && state.epoch().open().senderId() != 0);
     }
 }

@@ -18,4 +18,8 @@ record ValidBatch(
         int[] changeCounts,
         List<WrittenTable> tables,
         Catalog catalog,
-        @Nullable ChangeBatch decoded) {}
+        @Nullable ChangeBatch decoded) {
+    ValidBatch withoutDecoded() {
+        return new ValidBatch(header, changeCounts, tables, catalog, null);
+    }
+}

@@ -157,7 +157,12 @@ public final class CommittedLog {
                 checkpoints.add(new SourceEntry.Checkpoint(cutIndex, checkpoint.name()));
             }
             case SourceEntry.Changes changes when changes.startIndex() == changes.endIndex() -> {}
-            case SourceEntry.Abandon _, SourceEntry.Open _, SourceEntry.AssignUploader _ -> {}
+            case SourceEntry.Abandon _,
+                    SourceEntry.Open _,
+                    SourceEntry.Close _,
+                    SourceEntry.Skip _,
+                    SourceEntry.Barrier _,
+                    SourceEntry.AssignUploader _ -> {}
             default -> changeIndex = index;
         }
     }

@@ -72,7 +72,7 @@ final class EntryPrefetcher {
     }
 
     /** Starts the tasks that are due, and returns the last entry that replay should be given. */
-    long advancePrefetch(SourceStore store, @Nullable LogTail tail, long submittedIndex, long appliedIndex) {
+    long advancePrefetch(SourceStore store, LogTail tail, long submittedIndex, long appliedIndex) {
         if (tasks.isEmpty() && !store.isDiskBound()) {
             return Long.MAX_VALUE;
         }
@@ -100,7 +100,7 @@ final class EntryPrefetcher {
     }
 
     /** Returns false if the next entries are being read from disk. */
-    private boolean requestEntries(SourceStore store, @Nullable LogTail tail) {
+    private boolean requestEntries(SourceStore store, LogTail tail) {
         Task task = new Task(requestedIndex);
         List<Request> requests = new ArrayList<>();
         for (LogEntry entry : reader.read(requestedIndex + 1, log.getLastIndex(), WINDOW_BYTES)) {
@@ -109,8 +109,7 @@ final class EntryPrefetcher {
                     && SourceEntryCodec.decode(entry.header()) instanceof SourceEntry.Changes
                     && entry.body().length > 0
                     && LargeBatchMemory.computeRequiredBytes(entry.body()) == 0) {
-                requests.add(
-                        new Request(requestedIndex, entry, tail == null ? null : tail.takeDecoded(requestedIndex)));
+                requests.add(new Request(requestedIndex, entry, tail.takeDecoded(requestedIndex)));
             }
         }
         if (!requests.isEmpty()) {

@@ -6,6 +6,7 @@ import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.cluster.source.ingest.ControlWriter;
 import io.livemirror.cluster.source.ingest.LogTail;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.UnreadableFileException;
@@ -41,6 +42,7 @@ public final class ReplaySession {
     private final RaftGroup group;
     private final GroupLog log;
     private final CommittedLog committed;
+    private final LogTail tail;
     private final SteadyClock clock;
     private final Replayer replayer;
     private final EntryReader reader;
@@ -64,10 +66,10 @@ public final class ReplaySession {
     private boolean applying;
     private long nextTickMicros;
 
-    /** The index of the entry that makes this store the uploader, or 0; and the Raft term that logged it. */
+    /** The index of the entry that makes this store the uploader, or 0 until {@code uploadControl} has logged it. */
     private long uploadTerm;
 
-    private long uploadRaftTerm;
+    private @Nullable ControlWriter uploadControl;
 
     private record Upload(long uploadTerm, SourceEntry entry, byte[] body) {}
 
@@ -75,11 +77,13 @@ public final class ReplaySession {
     public ReplaySession(
             RaftGroup group,
             CommittedLog committed,
+            LogTail tail,
             ReplayEnvironment environment,
             Consumer<GarbageObjects> garbageConsumer) {
         this.garbageConsumer = garbageConsumer;
         this.group = group;
         this.committed = committed;
+        this.tail = tail;
         log = group.getLog();
         clock = environment.clock();
         reader = group.createReader();
@@ -99,18 +103,18 @@ public final class ReplaySession {
     /**
      * Feeds committed entries to the store, and logs what it has uploaded.
      *
-     * @param tail is null unless this member leads
+     * @param control is null unless this member leads
      */
-    public void process(@Nullable LogTail tail, long horizonMicros) {
+    public void advanceReplay(@Nullable ControlWriter control, long horizonMicros) {
         if (catchUpIndex == Long.MAX_VALUE && group.isCaughtUp()) {
             catchUpIndex = committed.getBoundaryIndex();
         }
         if (store == null) {
             return;
         }
-        updateUploader(tail);
+        updateUploader(control);
         long prefetchedIndex = prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex);
-        submitEntries(tail, Math.min(prefetchedIndex, committed.getBoundaryIndex()));
+        submitEntries(Math.min(prefetchedIndex, committed.getBoundaryIndex()));
         if (clock.getMicros() >= nextTickMicros) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
             replayer.tick(horizonMicros, schedule.isDue() && uploadTerm > 0);
@@ -208,30 +212,32 @@ public final class ReplaySession {
         replayer.close(continuation);
     }
 
-    private void updateUploader(@Nullable LogTail tail) {
-        if (uploadTerm > 0 && (tail == null || uploadRaftTerm != group.getTerm())) {
-            uploadTerm = 0;
-            checkpointError = null;
-            replayer.stopUploading();
-        }
-        if (tail == null) {
-            uploads.clear();
-        } else if (group.canAppend()) {
-            if (uploadTerm == 0) {
-                uploadTerm = tail.append(new SourceEntry.AssignUploader(), LogEntry.NO_BYTES);
-                uploadRaftTerm = group.getTerm();
+    private void updateUploader(@Nullable ControlWriter control) {
+        if (!Objects.equals(control, uploadControl)) {
+            if (uploadTerm > 0) {
+                uploadTerm = 0;
+                checkpointError = null;
+                replayer.stopUploading();
             }
+            uploadControl = control;
+            if (control != null) {
+                control.submitEntry(new SourceEntry.AssignUploader(), LogEntry.NO_BYTES, index -> uploadTerm = index);
+            }
+        }
+        if (control == null) {
+            uploads.clear();
+        } else {
             for (Upload upload = uploads.poll(); upload != null; upload = uploads.poll()) {
                 // A later uploader may already have deleted the files of an earlier term.
                 if (upload.uploadTerm() == uploadTerm) {
-                    tail.append(upload.entry(), upload.body());
+                    control.submitEntry(upload.entry(), upload.body(), _ -> {});
                     checkpointError = upload.entry() instanceof SourceEntry.Checkpoint ? null : checkpointError;
                 }
             }
         }
     }
 
-    private void submitEntries(@Nullable LogTail tail, long lastIndex) {
+    private void submitEntries(long lastIndex) {
         assembler.releaseThrough(appliedIndex);
         boolean hasMemory = !assembler.isWaiting();
         while (hasMemory
@@ -244,7 +250,7 @@ public final class ReplaySession {
             List<Replayer.Item> items = new ArrayList<>(entries.size());
             long previousIndex = submittedIndex;
             for (int offset = 0; offset < entries.size() && hasMemory; offset++) {
-                hasMemory = tryAddItem(entries.get(offset), tail, items);
+                hasMemory = tryAddItem(entries.get(offset), items);
             }
             if (submittedIndex > previousIndex) {
                 replayer.submit(new Replayer.Work(items, submittedIndex, submittedState));
@@ -253,7 +259,7 @@ public final class ReplaySession {
     }
 
     /** Moves past the next entry, unless it starts a large batch that must wait for memory. */
-    private boolean tryAddItem(LogEntry logEntry, @Nullable LogTail tail, List<Replayer.Item> items) {
+    private boolean tryAddItem(LogEntry logEntry, List<Replayer.Item> items) {
         SourceEntry entry = logEntry.membership() ? null : SourceEntryCodec.decode(logEntry.header());
         submittedIndex++;
         if (entry != null && !isSkipped(entry)) {
@@ -261,17 +267,15 @@ public final class ReplaySession {
                 submittedIndex--;
                 return false;
             }
-            items.add(createItem(
-                    entry, logEntry.withBody(assembler.addEntry(submittedIndex, entry, logEntry.body())), tail));
+            items.add(createItem(entry, logEntry.withBody(assembler.addEntry(submittedIndex, entry, logEntry.body()))));
         }
         submittedState = entry == null ? submittedState : submittedState.apply(entry);
         return true;
     }
 
-    private Replayer.Item createItem(SourceEntry entry, LogEntry logEntry, @Nullable LogTail tail) {
+    private Replayer.Item createItem(SourceEntry entry, LogEntry logEntry) {
         EntryPrefetcher.Result prefetched = prefetcher.takeResult(submittedIndex, logEntry.term());
-        ChangeBatch decoded =
-                prefetched != null ? prefetched.batch() : tail == null ? null : tail.takeDecoded(submittedIndex);
+        ChangeBatch decoded = prefetched != null ? prefetched.batch() : tail.takeDecoded(submittedIndex);
         return new Replayer.Item(
                 submittedIndex,
                 entry,

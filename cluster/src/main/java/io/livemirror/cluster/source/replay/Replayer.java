@@ -254,7 +254,13 @@ final class Replayer implements StoreListener {
                 openStore.onCheckpointCommitted(checkpoint.name());
                 endCheckpoint();
             }
-            case SourceEntry.Abandon _, SourceEntry.Open _, SourceEntry.Part _, SourceEntry.Finish _ -> {}
+            case SourceEntry.Abandon _,
+                    SourceEntry.Open _,
+                    SourceEntry.Close _,
+                    SourceEntry.Skip _,
+                    SourceEntry.Barrier _,
+                    SourceEntry.Part _,
+                    SourceEntry.Finish _ -> {}
         }
     }
 

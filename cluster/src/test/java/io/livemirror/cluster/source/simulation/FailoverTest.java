@@ -64,7 +64,7 @@ class FailoverTest {
         cluster.network.partition(1, 2);
         cluster.network.partition(1, 3);
 
-        assertThat(measureMaximumLagMillis()).isBetween(600L, 1_000L);
+        assertThat(measureMaximumLagMillis()).isBetween(350L, 500L);
     }
 
     @Test

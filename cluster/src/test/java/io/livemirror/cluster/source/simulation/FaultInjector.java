@@ -49,6 +49,9 @@ final class FaultInjector {
                 this::moveSource,
                 this::idleSource,
                 this::addSource,
+                this::pauseSender,
+                this::blockSender,
+                _ -> cluster.prices.changeDefinition(),
                 _ -> cluster.addColumn());
         // Each seed uses a subset, so that some runs repeat a few kinds of fault many times.
         while (faults.size() < 2) {
@@ -241,6 +244,22 @@ final class FaultInjector {
             diskLossAllowed = false;
             failObjectStoreOnNode(node);
             gateways.addSource();
+ }
+}
+
+    private void pauseSender(SimulatedNode unused) {
+        SimulatedClient client = scheduler.drawElement(cluster.senders).client;
+        if (client != null) {
+            client.isPaused = true;
+            scheduleRepair(() -> client.isPaused = false);
+        }
+    }
+
+    private void blockSender(SimulatedNode node) {
+        SimulatedClient client = scheduler.drawElement(cluster.senders).client;
+        if (client != null) {
+            client.blockedNodeIds.add(node.id);
+            scheduleRepair(() -> client.blockedNodeIds.remove(node.id));
         }
     }
 

@@ -6,7 +6,6 @@ import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
-import io.livemirror.protocol.ingest.ConnectionAttempt;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.util.List;
@@ -79,14 +78,16 @@ class IngestRulesTest {
     }
 
     @Test
-    void futureTimestampRejectsOnlyItsTransaction() {
+    void futureTimestampRejectsOnlyItsBatch() {
         long futureMicros = cluster.scheduler.getWallMicros() + 6_000_000;
-        stream.addTransaction(1, 100).addTransaction(2, futureMicros).send();
+        stream.addTransaction(1, 100).builder.flush();
+        stream.addTransaction(2, futureMicros).send();
         assertThat(stream.error).hasMessageContaining("sequence 2").hasMessageContaining("more than 5 s ahead");
         assertThat(getStatus().error()).isEqualTo(stream.error.getMessage());
 
         ScriptedStream corrected = new ScriptedStream(cluster, sourceId, 1);
-        corrected.addTransaction(2, 200).addHeartbeat(futureMicros).send();
+        corrected.addTransaction(2, 200).builder.flush();
+        corrected.addHeartbeat(futureMicros).send();
 
         assertThat(corrected.savedSequence).isEqualTo(2);
         assertThat(corrected.error).hasMessageStartingWith("heartbeat timestamp");
@@ -127,42 +128,6 @@ class IngestRulesTest {
 
         assertThat(stream.error.getSqlState()).isEqualTo(SqlState.OBJECT_IN_USE);
         assertThat(readKeys(200)).containsExactly(1L, 2L);
-    }
-
-    @Test
-    void lateRequestDoesNotSupersedeALaterAttemptOfTheSameSender() {
-        ScriptedStream current = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2, 0));
-        current.addTransaction(1, 100).send();
-
-        ScriptedStream late = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 1, 0));
-        current.addTransaction(2, 200).send();
-
-        assertThat(late.opened).isFalse();
-        assertThat(current.error).isNull();
-        assertThat(current.savedSequence).isEqualTo(2);
-    }
-
-    @Test
-    void anotherSenderSupersedesAStreamThatHasSentNothing() {
-        ScriptedStream earlier = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2, 0));
-        ScriptedStream later = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 1, 0));
-        later.addTransaction(1, 100).send();
-
-        assertThat(earlier.error.getSqlState()).isEqualTo(SqlState.OBJECT_IN_USE);
-        assertThat(later.savedSequence).isEqualTo(1);
-    }
-
-    @Test
-    void supersededSenderStaysFencedAfterAFailover() {
-        new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 1, 0)).send();
-        new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 1, 0)).send();
-        cluster.findLeader(sourceId).kill();
-        cluster.waitUntil("another member leads", () -> cluster.findLeader(sourceId) != null);
-        ScriptedStream second = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(8, 2, 2));
-        ScriptedStream first = new ScriptedStream(cluster, sourceId, 0, new ConnectionAttempt(7, 2, 1));
-        second.addTransaction(1, 100).send();
-        assertThat(first.opened).isFalse();
-        assertThat(second.savedSequence).isEqualTo(1);
     }
 
     @Test

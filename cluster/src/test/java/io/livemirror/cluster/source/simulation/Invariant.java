@@ -20,6 +20,8 @@ enum Invariant {
     ONLY_SENT_DATA_IS_SAVED,
     /** Redelivery, fragments and out-of-order timestamps are not errors. */
     VALID_DATA_IS_ACCEPTED,
+    /** Once a DDL statement has returned, no change that its old definition would round or drop is saved. */
+    OUTDATED_DEFINITIONS_ARE_REFUSED,
     /** A snapshot holds exactly the transactions at or below its timestamp, on every replica and while it is pinned. */
     SNAPSHOT_IS_EXACT_PREFIX,
     /** A snapshot after the return of CREATE SOURCE or ACTIVATE reads that source, on every gateway. */

@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
@@ -44,6 +45,10 @@ final class LogChecker {
         records.put(sourceId, new GroupRecord());
     }
 
+    long getCommittedCatalogVersion(int sourceId) {
+        return records.containsKey(sourceId) ? records.get(sourceId).state.catalogVersion() : 0;
+    }
+
     int countLeaderships() {
         return records.values().stream()
                 .mapToInt(record -> record.leaders.size())
@@ -69,7 +74,9 @@ final class LogChecker {
             scheduler.trace(() -> "nodeId=%d %s".formatted(nodeId, group));
         }
         // A sole voter leads before its term is durable, and does nothing visible until it has committed in that term.
-        if (group.isLeader() && (group.getLog().getVoterIds().size() > 1 || group.isCaughtUp())) {
+        if (group.isLeader()
+                && (group.getLog().getVoterIds().size() > 1
+                        || group.getLog().getEntryTerm(group.getCommitIndex()) == group.getTerm())) {
             Invariant.SINGLE_LEADER_PER_TERM.check(
                     group.equals(record.leaders.computeIfAbsent(group.getTerm(), _ -> group)),
                     () -> "nodeId=%d groupId=%d term=%d".formatted(nodeId, group.getGroupId(), group.getTerm()));
@@ -84,7 +91,7 @@ final class LogChecker {
         long startIndex = Math.max(
                 checkedIndex == null ? 0 : checkedIndex, log.getSnapshot().index());
         for (long index = startIndex + 1; index <= group.getCommitIndex(); index++) {
-            long hash = log.getEntryTerm(index) << Integer.SIZE ^ Arrays.hashCode(log.findHeader(index));
+            long hash = log.getEntryTerm(index) << Integer.SIZE ^ computeEntryHash(log, index);
             long entryIndex = index;
             Invariant.COMMITTED_ENTRIES_AGREE.check(
                     record.committedHashes.computeIfAbsent(index, _ -> hash) == hash,
@@ -109,5 +116,24 @@ final class LogChecker {
             Invariant.CHECKPOINT_IS_AT_A_TRANSACTION_BOUNDARY.check(
                     !record.indexesInsideTransactions.contains(checkpoint.cutIndex()), checkpoint::toString);
         }
+    }
+
+    /** Leaves out the contact, which each member records for itself. */
+    private static int computeEntryHash(GroupLog log, long index) {
+        if (SourceEntryCodec.findEntry(log, index) instanceof SourceEntry.Changes changes) {
+            SourceProgress progress = changes.progress();
+            return Objects.hash(
+                    changes.startIndex(),
+                    changes.endIndex(),
+                    changes.fragments(),
+                    changes.endsBatch(),
+                    changes.timestampFloor(),
+                    progress.sequence(),
+                    progress.commitMicros(),
+                    progress.watermarkMicros(),
+                    progress.changeCount(),
+                    log.countBytes(index - 1, index));
+        }
+        return Arrays.hashCode(log.findHeader(index));
     }
 }

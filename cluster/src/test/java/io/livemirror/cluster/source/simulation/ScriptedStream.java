@@ -4,7 +4,6 @@ import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
-import io.livemirror.protocol.ingest.ConnectionAttempt;
 
 /** An ingest stream whose batches a test writes, and which records the responses. */
 final class ScriptedStream implements IngestListener {
@@ -16,25 +15,13 @@ final class ScriptedStream implements IngestListener {
     LivemirrorException error;
 
     private final SimulatedCluster cluster;
-    private final ConnectionAttempt attempt;
 
     /** Opens a stream on the source's leader, whose first heartbeat would cover {@code coveredSequence}. */
     ScriptedStream(SimulatedCluster cluster, int sourceId, long coveredSequence) {
-        this(cluster, sourceId, coveredSequence, null);
-        cluster.waitUntil("the stream opens", () -> opened);
-    }
-
-    /** Requests a stream, without waiting for it to open. */
-    ScriptedStream(SimulatedCluster cluster, int sourceId, long coveredSequence, ConnectionAttempt attempt) {
         this.cluster = cluster;
-        this.attempt = attempt;
         stream = cluster.findLeader(sourceId).process.sourceNode.openStream(sourceId, this);
         builder = new ChangeBatchBuilder(coveredSequence, (_, batch) -> stream.appendBatch(batch));
-    }
-
-    @Override
-    public ConnectionAttempt getAttempt() {
-        return attempt;
+        cluster.waitUntil("the stream opens", () -> opened);
     }
 
     /** Adds a transaction that inserts the key {@code sequence}. */

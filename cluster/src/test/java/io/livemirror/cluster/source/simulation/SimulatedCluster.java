@@ -35,6 +35,7 @@ final class SimulatedCluster implements AutoCloseable {
     final FaultyObjectStore objectStore;
     final SourceHostOptions options;
     final LogChecker logChecker;
+    final PriceTable prices = new PriceTable(this);
     final SnapshotChecker snapshotChecker;
 
     final List<SimulatedNode> nodes = new ArrayList<>();
@@ -116,7 +117,11 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     ChangeRow createRow(long key, long value) {
-        ChangeRow row = new ChangeRow(getSchema());
+        return createRow(getCatalog(), key, value);
+    }
+
+    ChangeRow createRow(Catalog catalog, long key, long value) {
+        ChangeRow row = new ChangeRow(catalog.tables().get(tableId).schema());
         row.setLong(0, key);
         row.setLong(1, value);
         return row;

@@ -124,7 +124,6 @@ final class SimulatedNode implements Clock {
             process = null;
             disk.cancelWriteFailure();
             cluster.network.disconnect(id, closesConnections);
-            cluster.senders.forEach(sender -> sender.onNodeStopped(id, closesConnections));
         }
     }
 }

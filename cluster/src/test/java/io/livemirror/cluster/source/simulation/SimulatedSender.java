@@ -1,7 +1,6 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.source.IngestListener;
-import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
@@ -9,12 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Generates one source's change log and sends it to the leader. After each failure it reconnects and sends again, in
- * other batches and often from an earlier sequence. It also starts transactions that it never completes.
+ * Generates one source's change log and sends it. With faults, its process is often replaced by one that sends again, in other
+ * batches and from an earlier sequence, while the old one may keep running. It also starts transactions that it never
+ * completes, and keeps using the definitions that it has until they are refused.
  */
 final class SimulatedSender {
-    private static final long TIMEOUT_NANOS = 400 * Scheduler.MILLISECOND;
-
     final int sourceId;
     final SourceHistory history;
     boolean generates = true;
@@ -29,28 +27,35 @@ final class SimulatedSender {
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
-    private Connection connection;
-    private boolean stopped;
+    SimulatedClient client;
+
+    /** Null until the client has opened. */
+    private ChangeBatchBuilder builder;
+
+    private Catalog definitions;
+    private long sequenceAtOpen;
+    private long sentSequence;
+    private long sentHeartbeatMicros;
+
+    /** The first transaction that was written with a definition that a completed DDL statement had replaced. */
+    private long outdatedSequence;
 
     SimulatedSender(SimulatedCluster cluster, int sourceId) {
         this.cluster = cluster;
         this.sourceId = sourceId;
         scheduler = cluster.scheduler;
         history = new SourceHistory(scheduler.random);
-        connect(0);
-        scheduler.repeat(cluster.sendIntervalNanos, this::generate);
-    }
-
-    void onNodeStopped(int nodeId, boolean closesConnections) {
-        if (closesConnections && !stopped && connection.node.id == nodeId) {
-            connect(0);
-        }
+        reconnect();
+        scheduler.repeat(cluster.sendIntervalNanos, this::generateRecords);
     }
 
     /** Sends nothing until {@link #reconnect}. */
     void stop() {
-        stopped = true;
-        connection = new Connection(connection.node);
+        if (client != null) {
+            client.kill(scheduler.drawChance(0.7));
+        }
+        client = null;
+        builder = null;
     }
 
     /** Accepts that saved transactions are lost. */
@@ -59,9 +64,11 @@ final class SimulatedSender {
         savedWatermarkMicros = Long.MIN_VALUE;
     }
 
+    /** Starts a new process. */
     void reconnect() {
-        stopped = false;
-        connect(0);
+        stop();
+        client = new SimulatedClient(cluster, sourceId);
+        client.eventListener = this::handleClientEvent;
     }
 
     /** Runs the cluster for up to 3 s, and returns whether it saves new transactions. */
@@ -70,17 +77,15 @@ final class SimulatedSender {
         return scheduler.runUntil(() -> savedSequence > generatedSequence + 20, 3 * Scheduler.SECOND);
     }
 
-    private void generate() {
-        if (stopped) {
+    private void generateRecords() {
+        if (client == null) {
             return;
         }
-        if (connection.process != null && connection.process.isResponsive()) {
-            // The ingest listener sends keep-alive messages.
-            connection.contactNanos = scheduler.getNowNanos();
+        if (injectsFaults && scheduler.drawChance(0.01)) {
+            replaceRunningClient();
         }
-        if (scheduler.getNowNanos() - connection.contactNanos > TIMEOUT_NANOS
-                || (injectsFaults && scheduler.drawChance(0.01))) {
-            connect(0);
+        if (injectsFaults && scheduler.drawChance(0.02)) {
+            client.breakConnection(scheduler.drawElement(cluster.nodes).id);
         }
         long nowMicros = scheduler.getWallMicros() + wallOffsetMicros;
         for (int remaining = generates ? scheduler.random.nextInt(4) : 0; remaining > 0; remaining--) {
@@ -90,18 +95,67 @@ final class SimulatedSender {
         if (sendsHeartbeats && scheduler.drawChance(0.8)) {
             history.addHeartbeat(nowMicros - 1);
         }
-        connection.sendRecords();
+        sendRecords();
     }
 
-    /** Connects to {@code nodeId}, or to the next node if it is 0. */
-    private void connect(int nodeId) {
-        int nextNodeId = 1;
-        if (connection != null) {
-            connection.close();
-            nextNodeId = connection.node.id % cluster.nodes.size() + 1;
+    /** Once the new process has opened, the old one sends a row that must never be saved, and tries to open again. */
+    private void replaceRunningClient() {
+        if (builder == null) {
+            reconnect();
+            return;
         }
-        connection = new Connection(cluster.getNode(nodeId == 0 ? nextNodeId : nodeId));
-        connection.open();
+        SimulatedClient old = client;
+        client = null;
+        reconnect();
+        SimulatedClient replacement = client;
+        old.eventListener = () -> {};
+        scheduler.schedule(scheduler.random.nextLong(Scheduler.SECOND), () -> {
+            if (replacement.opened != null && replacement.equals(client)) {
+                if (old.error != null) {
+                    old.reopen();
+                }
+                ChangeBatchBuilder late = old.createBuilder(savedSequence, 0);
+                late.beginTransaction(savedSequence + 1, 0);
+                late.insert(cluster.createRow(-1, -1));
+                late.commit();
+                late.flush();
+            }
+            scheduler.schedule(Scheduler.SECOND / 2, () -> old.kill(true));
+        });
+    }
+
+    private void handleClientEvent() {
+        LivemirrorException error = client.error;
+        if (error != null) {
+            Invariant.VALID_DATA_IS_ACCEPTED.check(
+                    !cluster.isActive(sourceId)
+                            || (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+                                    && cluster.prices.hasChangedSince(definitions, Long.MAX_VALUE)),
+                    error::getMessage);
+            builder = null;
+            if (cluster.isActive(sourceId)) {
+                client.reopen();
+            }
+            return;
+        }
+        long sequence = client.savedSequence;
+        Invariant.SAVED_DATA_SURVIVES.check(
+                sequence >= savedSequence,
+                () -> "sourceId=%d is at sequence=%d after savedSequence=%d"
+                        .formatted(sourceId, sequence, savedSequence));
+        if (builder == null) {
+            definitions = cluster.getCatalog();
+            outdatedSequence = Long.MAX_VALUE;
+            sequenceAtOpen = sequence;
+            sentSequence = Math.max(0, sequence - (injectsFaults ? scheduler.random.nextInt(10) : 0));
+            sentHeartbeatMicros = sentSequence == 0
+                    ? Long.MIN_VALUE
+                    : history.getTransaction(sentSequence).previousHeartbeatMicros();
+            builder = client.createBuilder(sentSequence, injectsFaults ? 0.05 : 0);
+        }
+        Invariant.OUTDATED_DEFINITIONS_ARE_REFUSED.check(
+                sequence < outdatedSequence, () -> "sourceId=%d sequence=%d".formatted(sourceId, sequence));
+        recordSaved(sequence, client.watermarkMicros);
     }
 
     private void recordSaved(long sequence, long watermarkMicros) {
@@ -115,148 +169,65 @@ final class SimulatedSender {
         }
     }
 
-    private final class Connection implements IngestListener {
-        final SimulatedNode node;
-        long contactNanos = scheduler.getNowNanos();
-
-        private final long sequenceAtConnect = savedSequence;
-        private SimulatedProcess process;
-        private IngestStream stream;
-        private ChangeBatchBuilder builder;
-        private long sentSequence;
-        private long sentHeartbeatMicros = Long.MIN_VALUE;
-        private long requestNanos;
-        private long responseNanos;
-
-        Connection(SimulatedNode node) {
-            this.node = node;
+    private void sendRecords() {
+        if (builder == null) {
+            return;
         }
-
-        void open() {
-            process = node.process;
-            if (process == null) {
-                respond(() -> reconnectLater(0));
-            } else {
-                request(() -> stream = process.sourceNode.openStream(sourceId, this));
-            }
-        }
-
-        void close() {
-            if (process != null && scheduler.drawChance(0.7)) {
-                request(() -> stream.close());
-            }
-        }
-
-        void sendRecords() {
-            if (builder == null) {
+        while (sentSequence < history.getLastSequence()) {
+            SourceHistory.Transaction transaction = history.getTransaction(sentSequence + 1);
+            sendHeartbeat(transaction.previousHeartbeatMicros());
+            if (injectsFaults && sentSequence < savedSequence + 20 && scheduler.drawChance(0.01)) {
+                sendIncompleteTransaction(transaction);
                 return;
             }
-            while (sentSequence < history.getLastSequence()) {
-                SourceHistory.Transaction transaction = history.getTransaction(sentSequence + 1);
-                sendHeartbeat(transaction.previousHeartbeatMicros());
-                if (injectsFaults && scheduler.drawChance(0.01)) {
-                    sendIncompleteTransaction(transaction);
-                    return;
-                }
-                sendTransaction(transaction);
-                sentSequence++;
+            sendTransaction(transaction);
+            sentSequence++;
+        }
+        sendHeartbeat(history.getWatermarkMicros());
+        builder.flush();
+    }
+
+    private void sendHeartbeat(long timestampMicros) {
+        if (timestampMicros > sentHeartbeatMicros) {
+            sentHeartbeatMicros = timestampMicros;
+            builder.heartbeat(timestampMicros);
+        }
+    }
+
+    private void sendTransaction(SourceHistory.Transaction transaction) {
+        builder.beginTransaction(transaction.sequence(), transaction.timestampMicros());
+        boolean isFragmented = scheduler.drawChance(0.1);
+        for (SourceHistory.Change change : transaction.changes()) {
+            if (change.newValue() == null) {
+                builder.delete(cluster.createRow(definitions, change.key(), 0));
+            } else if (change.oldValue() == null) {
+                builder.insert(cluster.createRow(definitions, change.key(), change.newValue()));
+            } else {
+                builder.update(cluster.createRow(definitions, change.key(), change.newValue()));
             }
-            sendHeartbeat(history.getWatermarkMicros());
-            builder.flush();
-        }
-
-        @Override
-        public void onOpened(long sequence, long watermarkMicros) {
-            respond(() -> {
-                Invariant.SAVED_DATA_SURVIVES.check(
-                        sequence >= sequenceAtConnect,
-                        () -> "sourceId=%d reopened at sequence=%d after savedSequence=%d"
-                                .formatted(sourceId, sequence, sequenceAtConnect));
-                recordSaved(sequence, watermarkMicros);
-                sentSequence = Math.max(0, sequence - (injectsFaults ? scheduler.random.nextInt(10) : 0));
-                if (sentSequence > 0) {
-                    sentHeartbeatMicros = history.getTransaction(sentSequence).previousHeartbeatMicros();
-                }
-                builder = new ChangeBatchBuilder(sentSequence, (_, batch) -> request(() -> stream.appendBatch(batch)));
-                sendRecords();
-            });
-        }
-
-        @Override
-        public void onSaved(long sequence, long watermarkMicros, long savedBatchCount) {
-            respond(() -> recordSaved(sequence, watermarkMicros));
-        }
-
-        @Override
-        public void onNotLeader(int leaderNodeId) {
-            respond(() -> reconnectLater(leaderNodeId));
-        }
-
-        @Override
-        public void onRejected(LivemirrorException error) {
-            respond(() -> {
-                // An earlier connection attempt that a paused node handles late can supersede this one.
-                Invariant.VALID_DATA_IS_ACCEPTED.check(
-                        error.getSqlState() == SqlState.OBJECT_IN_USE || !cluster.isActive(sourceId),
-                        error::getMessage);
-                reconnectLater(0);
-            });
-        }
-
-        private void sendHeartbeat(long timestampMicros) {
-            if (timestampMicros > sentHeartbeatMicros) {
-                sentHeartbeatMicros = timestampMicros;
-                builder.heartbeat(timestampMicros);
+            if (isFragmented) {
+                builder.flush();
             }
         }
-
-        private void sendTransaction(SourceHistory.Transaction transaction) {
-            builder.beginTransaction(transaction.sequence(), transaction.timestampMicros());
-            boolean isFragmented = scheduler.drawChance(0.1);
-            for (SourceHistory.Change change : transaction.changes()) {
-                if (change.newValue() == null) {
-                    builder.delete(cluster.createRow(change.key(), 0));
-                } else if (change.oldValue() == null) {
-                    builder.insert(cluster.createRow(change.key(), change.newValue()));
-                } else {
-                    builder.update(cluster.createRow(change.key(), change.newValue()));
-                }
-                if (isFragmented) {
-                    builder.flush();
-                }
-            }
-            builder.commit();
+        if (cluster.prices.insertRoundedRow(builder, definitions, transaction.sequence())
+                && transaction.sequence() > sequenceAtOpen
+                && cluster.prices.hasChangedSince(
+                        definitions, cluster.logChecker.getCommittedCatalogVersion(sourceId))) {
+            outdatedSequence = Math.min(outdatedSequence, transaction.sequence());
         }
+        builder.commit();
+    }
 
-        /** Sends the start of another transaction with the same sequence, whose row must never become visible. */
-        private void sendIncompleteTransaction(SourceHistory.Transaction transaction) {
-            builder.beginTransaction(transaction.sequence(), transaction.timestampMicros());
-            builder.insert(cluster.createRow(-1, -1));
-            builder.flush();
-            reconnectLater(node.id);
-        }
-
-        private void reconnectLater(int nodeId) {
+    /** Sends the start of another transaction with the same sequence, whose row must never become visible. */
+    private void sendIncompleteTransaction(SourceHistory.Transaction transaction) {
+        builder.beginTransaction(transaction.sequence(), transaction.timestampMicros());
+        builder.insert(cluster.createRow(-1, -1));
+        builder.flush();
+        if (scheduler.drawChance(0.5)) {
+            reconnect();
+        } else {
             builder = null;
-            scheduler.schedule(10 * Scheduler.MILLISECOND, () -> {
-                if (equals(connection)) {
-                    connect(nodeId);
-                }
-            });
-        }
-
-        private void request(Runnable delivery) {
-            requestNanos = Math.max(requestNanos, scheduler.getNowNanos() + cluster.network.drawDelayNanos());
-            scheduler.schedule(requestNanos - scheduler.getNowNanos(), () -> process.runTask(delivery));
-        }
-
-        private void respond(Runnable delivery) {
-            responseNanos = Math.max(responseNanos, scheduler.getNowNanos() + cluster.network.drawDelayNanos());
-            scheduler.schedule(responseNanos - scheduler.getNowNanos(), () -> {
-                if (equals(connection)) {
-                    delivery.run();
-                }
-            });
+            client.reopen();
         }
     }
 }

@@ -1,4 +1,4 @@
-package io.livemirror.client;
+package io.livemirror.protocol.ingest;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +33,7 @@ final class ResendBuffer {
     private @Nullable FileChannel spillFile;
     private int spilledCount;
     private long memoryBytes;
-    private long inFlightBytes;
+
     private long acknowledgedBatchCount;
 
     void add(long lastSequence, byte[] encodedBatch) {
@@ -49,21 +49,25 @@ final class ResendBuffer {
         return inFlight.isEmpty() && unsent.isEmpty();
     }
 
-    /** Returns the next batch to send, or null if there is none or {@code windowBytes} are in flight. */
-    byte @Nullable [] pollUnsent(long windowBytes) {
-        if (unsent.isEmpty() || inFlightBytes >= windowBytes) {
+    long getAcknowledgedBatchCount() {
+        return acknowledgedBatchCount;
+    }
+
+    /** Returns the next batch to send, or null. */
+    byte @Nullable [] pollUnsent() {
+        if (unsent.isEmpty()) {
             return null;
         }
         Entry entry = unsent.remove();
         inFlight.add(entry);
-        inFlightBytes += entry.length;
+
         return entry.bytes == null ? readSpilled(entry) : entry.bytes;
     }
 
-    /** Discards the batches that the current connection has acknowledged and {@code savedSequence} covers. */
+    /** Discards the batches that the current stream has acknowledged and {@code savedSequence} covers. */
     void acknowledge(long savedBatchCount, long savedSequence) {
         for (; acknowledgedBatchCount < savedBatchCount && !inFlight.isEmpty(); acknowledgedBatchCount++) {
-            inFlightBytes -= inFlight.element().length;
+
             acknowledged.add(inFlight.remove());
         }
         while (!acknowledged.isEmpty() && acknowledged.element().lastSequence <= savedSequence) {
@@ -76,13 +80,17 @@ final class ResendBuffer {
         }
     }
 
-    /** Makes every batch unsent, for a new connection. */
-    void rewind() {
+    /** Makes the batches in flight unsent, for an epoch that resumes the stream. */
+    void rewindInFlight() {
         inFlight.reversed().forEach(unsent::addFirst);
-        acknowledged.reversed().forEach(unsent::addFirst);
         inFlight.clear();
+    }
+
+    /** Makes every batch unsent, for a new stream. */
+    void rewindAll() {
+        rewindInFlight();
+        acknowledged.reversed().forEach(unsent::addFirst);
         acknowledged.clear();
-        inFlightBytes = 0;
         acknowledgedBatchCount = 0;
     }
 
@@ -108,7 +116,7 @@ final class ResendBuffer {
     }
 
     void clear() {
-        rewind();
+        rewindAll();
         unsent.clear();
         memoryBytes = 0;
         spilledCount = 0;

@@ -1,4 +1,4 @@
-package io.livemirror.client;
+package io.livemirror.protocol.ingest;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,0 +1,148 @@
+package io.livemirror.client;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.protocol.ingest.Envelope;
+import io.livemirror.protocol.ingest.EpochSender;
+import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.ingest.SenderNetwork;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Runs all senders of a client on one network thread, over one session per node. */
+final class SenderLoop implements SenderNetwork {
+    private final EventLoop eventLoop;
+    private final Connector connector;
+    private final Map<Integer, String> advertisedAddresses = new ConcurrentHashMap<>();
+
+    /** The addresses at which nodes have answered, which work also where the advertised ones do not, as behind a port mapping. */
+    private final Map<Integer, String> reachedAddresses = new ConcurrentHashMap<>();
+
+    private final Map<Long, SourceSender> senders = new ConcurrentHashMap<>();
+    private final Int2ObjectHashMap<NodeSession> sessions = new Int2ObjectHashMap<>();
+    private final Queue<SourceSender> scheduledSenders = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isTickScheduled = new AtomicBoolean();
+    private final Int2IntCounterMap connectionCounts = new Int2IntCounterMap(0);
+    private String lastConnectionError = "no leader";
+
+    SenderLoop(EventLoop eventLoop, Connector connector) {
+        this.eventLoop = eventLoop;
+        this.connector = connector;
+        var _ = eventLoop.scheduleWithFixedDelay(
+                this::scheduleAllSenders,
+                EpochSender.TIMER_INTERVAL_MICROS,
+                EpochSender.TIMER_INTERVAL_MICROS,
+                TimeUnit.MICROSECONDS);
+    }
+
+    @Override
+    public long getMicros() {
+        return System.nanoTime() / 1_000;
+    }
+
+    @Override
+    public List<Integer> getNodeIds() {
+        return Stream.concat(reachedAddresses.keySet().stream(), advertisedAddresses.keySet().stream())
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public boolean trySend(int nodeId, Envelope envelope) {
+        return sessions.computeIfAbsent(nodeId, (int id) -> new NodeSession(id, this))
+                .trySend(envelope);
+    }
+
+    void addAdvertisedAddresses(IngestMessage.Directory directory) {
+        advertisedAddresses.putAll(directory.addresses());
+    }
+
+    void addReachedAddress(int nodeId, String address) {
+        reachedAddresses.put(nodeId, address);
+    }
+
+    void addSender(long senderId, SourceSender sender) {
+        senders.put(senderId, sender);
+    }
+
+    void removeSender(long senderId, SourceSender sender) {
+        senders.remove(senderId, sender);
+    }
+
+    /** Closes all senders, and sends their last messages. */
+    void closeSenders() {
+        senders.values().forEach(SourceSender::close);
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.execute(this::runTick);
+        }
+    }
+
+    /** Makes the next tick run {@code sender}. Any thread may call it. */
+    void scheduleSender(SourceSender sender) {
+        scheduledSenders.add(sender);
+        if (!isTickScheduled.get() && isTickScheduled.compareAndSet(false, true) && !eventLoop.isShuttingDown()) {
+            eventLoop.execute(this::runTick);
+        }
+    }
+
+    /** The order is random, so that all sources get a share of a connection that is full. */
+    void scheduleAllSenders() {
+        List<SourceSender> shuffled = new ArrayList<>(senders.values());
+        Collections.shuffle(shuffled);
+        shuffled.forEach(SourceSender::scheduleSending);
+    }
+
+    void deliverMessage(int nodeId, Envelope envelope) {
+        SourceSender sender = senders.get(envelope.senderId());
+        if (sender != null) {
+            sender.receiveMessage(nodeId, envelope.message());
+        }
+    }
+
+    /** Tries a node's two addresses in turn. */
+    void connectSession(int nodeId, NodeSession session) {
+        String advertised = advertisedAddresses.get(nodeId);
+        String address = connectionCounts.incrementAndGet(nodeId) % 2 == 1
+                ? reachedAddresses.getOrDefault(nodeId, advertised)
+                : advertised;
+        if (address == null) {
+            session.onClosed("node %d has no known address".formatted(nodeId));
+        } else {
+            connector.connect(eventLoop, address, null, true, NodeSession.TIMEOUT_MILLIS, session);
+        }
+    }
+
+    void reportRefusal(LivemirrorException error) {
+        senders.values().forEach(sender -> sender.failWithoutEpoch(error));
+    }
+
+    void setLastConnectionError(String cause) {
+        lastConnectionError = cause;
+    }
+
+    String getLastConnectionError() {
+        return lastConnectionError;
+    }
+
+    Connector getConnector() {
+        return connector;
+    }
+
+    private void runTick() {
+        isTickScheduled.set(false);
+        for (int remaining = scheduledSenders.size(); remaining > 0; remaining--) {
+            scheduledSenders.remove().advanceSending();
+        }
+        sessions.values().forEach(NodeSession::flushMessages);
+    }
+}

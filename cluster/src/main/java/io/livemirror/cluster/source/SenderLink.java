@@ -1,0 +1,13 @@
+package io.livemirror.cluster.source;
+
+import io.livemirror.protocol.ingest.Envelope;
+
+/** A node's connection to a sending process. The log thread calls it, so no method blocks. */
+public interface SenderLink {
+    /** Queues a message until {@link #flushMessages}. */
+    void sendMessage(Envelope envelope);
+
+    void flushMessages();
+
+    boolean isOpen();
+}

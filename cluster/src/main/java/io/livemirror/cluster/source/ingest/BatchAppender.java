@@ -1,0 +1,134 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.wal.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one source's batches into entries at the end of this member's log. For the log thread. */
+final class BatchAppender {
+    private final RaftGroup group;
+    private final LogTail tail;
+    private final IngestEnvironment environment;
+    private @Nullable BackgroundValidation validation;
+
+    /** The newest catalog that this member has seen without a definition that the log lacks. */
+    private @Nullable Catalog loggedCatalog;
+
+    BatchAppender(RaftGroup group, LogTail tail, IngestEnvironment environment) {
+        this.group = group;
+        this.tail = tail;
+        this.environment = environment;
+    }
+
+    /** Returns false if the batch must wait, or is refused with its {@code error}. */
+    boolean tryAppend(IncomingBatch batch) {
+        if (group.hasBackpressure()) {
+            cancelValidation();
+            return false;
+        }
+        if (batch.part != null && !batch.part.isLast()) {
+            tail.appendEntry(new SourceEntry.Part(batch.part.offset() == 0), batch.encoded);
+            return true;
+        }
+        // The log can know of a definition before this node does, and a DDL statement waits only for the log.
+        Catalog catalog = environment.catalogs().getCatalog();
+        if (!finishValidation(batch)
+                || batch.error != null
+                || catalog.version() < tail.getState().catalogVersion()) {
+            return false;
+        }
+        ValidBatch valid = batch.valid;
+        if (valid != null && !checkBatch(batch, valid, catalog)) {
+            return false;
+        }
+        List<SourceEntry.Changes> entries = valid == null
+                ? List.of()
+                : BatchSequencer.sequenceBatch(tail.getState(), tail.getSourceClock(), batch, valid);
+        for (SourceEntry.Changes entry : entries) {
+            if (valid != null && entry.startIndex() < entry.endIndex() && batch.part == null) {
+                tail.keepDecoded(tail.appendEntry(entry, batch.encoded), valid.decoded());
+            } else {
+                tail.appendEntry(entry, LogEntry.NO_BYTES);
+            }
+        }
+        if (entries.isEmpty()) {
+            tail.appendEntry(
+                    new SourceEntry.Skip(tail.getState().epoch().fragments().count() > 0), LogEntry.NO_BYTES);
+        }
+        return true;
+    }
+
+    /** Returns whether {@code batch}, which was not appended, has its final error. */
+    boolean hasRefused(IncomingBatch batch) {
+        return validation == null && batch.error != null;
+    }
+
+    /** Frees the memory of a batch that is no longer the next one. */
+    void cancelValidation() {
+        if (validation != null && validation.tryCancel()) {
+            validation = null;
+        }
+    }
+
+    private boolean finishValidation(IncomingBatch batch) {
+        if (validation != null && !validation.batch.equals(batch)) {
+            validation.tryCancel();
+            validation = null;
+        }
+        if (validation == null && batch.valid == null && batch.error == null) {
+            validation = new BackgroundValidation(batch, null, group, environment);
+        }
+        if (validation != null && !validation.advanceValidation()) {
+            return false;
+        }
+        validation = null;
+        return true;
+    }
+
+    private boolean checkBatch(IncomingBatch batch, ValidBatch valid, Catalog catalog) {
+        SourceState state = tail.getState();
+        batch.error = BatchSequencer.findError(
+                state, valid.header(), environment.clock().getWallMicros());
+        loggedCatalog = catalog.definitionVersion() <= state.catalogVersion() ? catalog : loggedCatalog;
+        if (batch.error != null
+                || valid.header().getLastSequence() <= state.progress().sequence()) {
+            return batch.error == null;
+        }
+        // A sender with a position follows the catalog itself, and reloads a table whose changes were skipped.
+        batch.error =
+                batch.position.equals(SenderPosition.NONE) ? DefinitionCheck.findError(valid.tables(), catalog) : null;
+        if (batch.error != null || hasDefinitions(state, valid)) {
+            return batch.error == null;
+        }
+        // The sender will number the new definitions after this batch, so replay will decode it with the old ones.
+        if (loggedCatalog != null
+                && loggedCatalog.definitionVersion() <= state.catalogVersion()
+                && group.isDelegated()) {
+            batch.valid = null;
+            validation = new BackgroundValidation(batch, loggedCatalog, group, environment);
+            validation.advanceValidation();
+        } else if (group.isDelegated()) {
+            batch.error = new LivemirrorException(
+                    SqlState.UNDEFINED_TABLE, "the log does not have the batch's definitions yet");
+            batch.isErrorTemporary = true;
+        }
+        return false;
+    }
+
+    private static boolean hasDefinitions(SourceState state, ValidBatch valid) {
+        return valid.catalog().definitionVersion() <= state.catalogVersion()
+                || valid.tables().stream().allMatch(written -> {
+                    TableDefinition table = valid.catalog().tables().get(written.tableId());
+                    return state.tableVersions().getOrDefault(written.tableId(), 0)
+                            == (table == null ? 0 : table.schema().version());
+                });
+    }
+}

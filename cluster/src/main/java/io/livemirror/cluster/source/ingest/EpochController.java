@@ -1,0 +1,202 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.source.entry.Epoch;
+import io.livemirror.cluster.source.entry.SourceEntry;
+import io.livemirror.cluster.source.entry.SourceProgress;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.ingest.StreamMessage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Opens, closes and seals the epochs of one source while this member leads it. For the log thread. */
+final class EpochController {
+    /** An epoch is sealed if the leader waits for the sender's next item for this long, or for a certain item for the maximum. */
+    private static final long STALL_TIMEOUT_MICROS = 250_000;
+
+    private static final long MAX_WAIT_MICROS = 5_000_000;
+
+    /** How long a sender without a connection or an epoch can return to its incomplete transaction. */
+    private static final long RESUME_TIMEOUT_MICROS = 1_000_000;
+
+    final ControlWriter control;
+
+    private final RaftGroup group;
+    private final LogTail tail;
+    private final IngestEnvironment environment;
+    private final Map<Long, RemoteStream> streams;
+    private StreamMessage.@Nullable Opened opened;
+    private long openIndex;
+    private long lastOpenMicros;
+    private long waitStartMicros;
+    private long progressMicros;
+    private long progressItemCount;
+    private boolean hasRequestedClose;
+
+    EpochController(RaftGroup group, LogTail tail, IngestEnvironment environment, Map<Long, RemoteStream> streams) {
+        this.group = group;
+        this.tail = tail;
+        this.environment = environment;
+        this.streams = streams;
+        control = new ControlWriter(group, tail);
+        lastOpenMicros = environment.clock().getMicros();
+    }
+
+    /** Does what is due. {@code local} is the sender inside this process, if there is one. */
+    void advanceEpoch(@Nullable LocalStream local) {
+        control.submitDefinitions(environment.catalogs().getCatalog());
+        group.drainBarrierRequests(
+                listener -> control.submitEntry(new SourceEntry.Barrier(), LogEntry.NO_BYTES, listener));
+        RemoteStream candidate = answerRequests();
+        if (group.isDelegated()) {
+            superviseSender(candidate, local != null);
+        } else if (group.canAppend()) {
+            if (local != null && local.isOpened() && candidate != null) {
+                local.reject(IngestErrors.createSuperseded());
+            }
+            boolean hasLocalSender = local != null && !local.isEnded();
+            if (local == null || !hasLocalSender || !local.isOpened()) {
+                closeEpoch();
+            }
+            control.appendEntries();
+            if (local != null && hasLocalSender && !local.isOpened()) {
+                appendOpen(0, new StreamMessage.OpenRequest(getEpoch().open().generation() + 1, 0, false, 0, 0));
+                local.open(group, tail);
+            } else if (candidate != null && group.canDelegate()) {
+                openEpoch(candidate);
+            }
+        }
+    }
+
+    /** Answers the requests that need no new epoch, and returns the sender that should get the next one, or null. */
+    private @Nullable RemoteStream answerRequests() {
+        SourceEntry.Open current = getEpoch().open();
+        RemoteStream candidate = null;
+        long candidateGeneration = 0;
+        for (RemoteStream stream : streams.values()) {
+            StreamMessage.OpenRequest request = stream.request;
+            if (request == null) {
+                continue;
+            }
+            boolean isCurrentSender = stream.senderId == current.senderId();
+            if (!isCurrentSender && request.generation() <= current.generation()) {
+                stream.request = null;
+                if (request.hasOpened()) {
+                    stream.reject(IngestErrors.createSuperseded());
+                } else {
+                    stream.sendMessage(new StreamMessage.Offer(current.generation() + 1));
+                }
+            } else if (isCurrentSender
+                    && (request.attemptNumber() < current.attemptNumber()
+                            || request.generation() < current.generation())) {
+                stream.request = null;
+            } else if (isCurrentSender && request.attemptNumber() == current.attemptNumber() && group.isDelegated()) {
+                if (opened != null && group.getCommitIndex() >= openIndex) {
+                    stream.request = null;
+                    stream.selectEpoch(opened.epochId());
+                    stream.sendMessage(opened);
+                }
+            } else if (request.generation() > candidateGeneration) {
+                candidate = stream;
+                candidateGeneration = request.generation();
+            }
+        }
+        return candidate;
+    }
+
+    /** Asks the sender for what the leader needs in the log, and seals the epoch if that does not arrive. */
+    private void superviseSender(@Nullable RemoteStream candidate, boolean hasLocalCandidate) {
+        long nowMicros = environment.clock().getMicros();
+        lastOpenMicros = nowMicros;
+        Epoch epoch = getEpoch();
+        RemoteStream sender = streams.get(epoch.open().senderId());
+        boolean needsClose = candidate != null || hasLocalCandidate || group.hasPendingMembershipChange();
+        if (sender == null
+                || (!sender.isConnected() && (needsClose || nowMicros - sender.contactMicros > RESUME_TIMEOUT_MICROS))
+                || (needsClose && sender.isRefusedAfter(epoch))) {
+            group.sealTerm();
+            return;
+        }
+        control.sendEntries(sender, sender.hasPoll());
+        if (needsClose && (!hasRequestedClose || sender.hasPoll())) {
+            sender.sendMessage(new StreamMessage.Ended(epoch.open().epochId(), group.getTerm()));
+        }
+        hasRequestedClose = needsClose;
+        if (!needsClose && !control.hasRequests()) {
+            waitStartMicros = 0;
+        } else if (waitStartMicros == 0) {
+            waitStartMicros = nowMicros;
+            progressMicros = nowMicros;
+        } else if (epoch.itemCount() != progressItemCount && nowMicros - waitStartMicros < MAX_WAIT_MICROS) {
+            progressMicros = nowMicros;
+        } else if (nowMicros - progressMicros > STALL_TIMEOUT_MICROS) {
+            group.sealTerm();
+        }
+        progressItemCount = epoch.itemCount();
+    }
+
+    private void closeEpoch() {
+        if (!getEpoch().closed()) {
+            tail.appendEntry(new SourceEntry.Close(), LogEntry.NO_BYTES);
+        }
+        if (getEpoch().open().senderId() == 0
+                || environment.clock().getMicros() - lastOpenMicros > RESUME_TIMEOUT_MICROS) {
+            abandonTransaction();
+        }
+    }
+
+    private void abandonTransaction() {
+        if (tail.getState().insideTransaction()) {
+            tail.appendEntry(new SourceEntry.Abandon(), LogEntry.NO_BYTES);
+        }
+    }
+
+    private void openEpoch(RemoteStream stream) {
+        SourceEntry.Open open = appendOpen(stream.senderId, Objects.requireNonNull(stream.request));
+        openIndex = group.getLog().getLastIndex();
+        waitStartMicros = 0;
+        hasRequestedClose = false;
+        SourceProgress progress = tail.getState().progress();
+        List<Integer> memberIds = group.getLog().getVoterIds().stream()
+                .sorted(Comparator.comparing(nodeId -> nodeId != group.getLeaderId()))
+                .toList();
+        opened = new StreamMessage.Opened(
+                open.attemptNumber(),
+                open.epochId(),
+                open.term(),
+                open.streamId(),
+                getEpoch().batchCount(),
+                progress.sequence(),
+                progress.watermarkMicros(),
+                environment.clock().getWallMicros(),
+                RemoteStream.computeWindowBytes(group),
+                memberIds);
+    }
+
+    private SourceEntry.Open appendOpen(long senderId, StreamMessage.OpenRequest request) {
+        boolean resumes = request.streamId() != 0
+                && request.streamId() == getEpoch().open().streamId()
+                && request.savedBatchCount() <= getEpoch().batchCount();
+        if (!resumes) {
+            abandonTransaction();
+        }
+        long epochId = environment.random().nextLong() | 1;
+        SourceEntry.Open open = new SourceEntry.Open(
+                epochId,
+                group.getTerm(),
+                senderId,
+                request.generation(),
+                request.attemptNumber(),
+                resumes ? request.streamId() : epochId,
+                environment.random().nextLong());
+        tail.appendEntry(open, LogEntry.NO_BYTES);
+        return open;
+    }
+
+    private Epoch getEpoch() {
+        return tail.getState().epoch();
+    }
+}

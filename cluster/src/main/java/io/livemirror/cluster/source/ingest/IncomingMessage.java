@@ -1,0 +1,61 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.SenderLink;
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.protocol.ingest.Envelope;
+import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.ingest.StreamMessage;
+import org.jspecify.annotations.Nullable;
+
+/** A sender's message, prepared on a network thread for the log thread. */
+public final class IncomingMessage {
+    final SenderLink link;
+    final Envelope envelope;
+    final @Nullable IncomingBatch batch;
+
+    /**
+     * Validates a small batch.
+     *
+     * @param clockOffsetMicros converts the sender's clock to a time on the steady clock that is not too late. A member
+     *     that receives a batch late must not take it for a recent contact.
+     */
+    public IncomingMessage(
+            SenderLink link,
+            Envelope envelope,
+            long clockOffsetMicros,
+            boolean keepsDecoded,
+            IngestEnvironment environment) {
+        this.link = link;
+        this.envelope = envelope;
+        if (envelope.message() instanceof StreamMessage.Item item && item.kind() == StreamMessage.Item.BATCH) {
+            long numberedMicros = Math.min(
+                    item.numberedMicros() + clockOffsetMicros,
+                    environment.clock().getMicros());
+            batch = new IncomingBatch(item.bytes(), SenderPosition.NONE, numberedMicros);
+            batch.validateIfSmall(environment.catalogs().getCatalog(), keepsDecoded);
+        } else {
+            batch = null;
+        }
+    }
+
+    public int getSourceId() {
+        return envelope.sourceId();
+    }
+
+    /** Answers on a node that holds no log of the source. */
+    public void redirectSender(Catalog catalog) {
+        SourceDefinition source = catalog.sources().get(getSourceId());
+        if (source == null && getSourceId() < catalog.nextId()) {
+            sendReply(new StreamMessage.Rejected(
+                    catalog.version(), IngestMessage.Failure.fromException(IngestErrors.createDropped(getSourceId()))));
+        } else if (source != null && envelope.message() instanceof StreamMessage.OpenRequest) {
+            sendReply(new StreamMessage.Redirect(source.placement().logNodeIds()));
+        }
+    }
+
+    private void sendReply(StreamMessage reply) {
+        link.sendMessage(new Envelope(envelope.sourceId(), envelope.senderId(), reply));
+    }
+}

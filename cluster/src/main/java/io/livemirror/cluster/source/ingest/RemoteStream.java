@@ -1,0 +1,165 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.cluster.source.SenderLink;
+import io.livemirror.cluster.source.entry.Epoch;
+import io.livemirror.cluster.source.entry.SourceProgress;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.protocol.ingest.Envelope;
+import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.ingest.StreamMessage;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one member holds for one sender: its request for an epoch, and its items that are not in the log yet. */
+final class RemoteStream {
+    /** Decoded batches are several times larger, so they are kept only while the queue is this short. */
+    static final long MAX_DECODED_QUEUE_BYTES = 128 << 10;
+
+    final long senderId;
+    StreamMessage.@Nullable OpenRequest request;
+    long contactMicros;
+
+    private final int sourceId;
+    private final NavigableMap<Long, QueuedItem> items = new TreeMap<>();
+    private SenderLink link;
+    private StreamMessage.@Nullable Poll poll;
+    private long epochId;
+    private long queuedBytes;
+    private long reportedNumber;
+    private long refusedNumber;
+    private boolean hasReportedEnd;
+
+    record QueuedItem(StreamMessage.Item item, @Nullable IncomingBatch batch) {}
+
+    RemoteStream(IncomingMessage first) {
+        sourceId = first.envelope.sourceId();
+        senderId = first.envelope.senderId();
+        link = first.link;
+    }
+
+    /** Returns what a sender may have unsaved: one of the group's windows in replication, and one in replay. */
+ static int computeWindowBytes(RaftGroup group) {
+ return 2 * group.getWindowBytes(); }
+
+ boolean isConnected() {
+        return link.isOpen();
+    }
+
+    boolean hasPoll() {
+        return poll != null;
+    }
+
+    void sendMessage(StreamMessage message) {
+        link.sendMessage(new Envelope(sourceId, senderId, message));
+    }
+
+    void reject(LivemirrorException error) {
+        request = null;
+        sendMessage(new StreamMessage.Rejected(Long.MAX_VALUE, IngestMessage.Failure.fromException(error)));
+    }
+
+    void receiveMessage(IncomingMessage incoming, int windowBytes) {
+        link = incoming.link;
+        switch (incoming.envelope.message()) {
+            case StreamMessage.OpenRequest received -> request = received;
+            case StreamMessage.Poll received -> {
+                selectEpoch(received.epochId());
+                poll = received;
+            }
+            case StreamMessage.Item item -> {
+                selectEpoch(item.epochId());
+                addItem(new QueuedItem(item, incoming.batch), windowBytes);
+            }
+            default -> {}
+        }
+    }
+
+    /** Returns the item that follows {@code epoch}, or null, and discards the earlier ones. */
+    @Nullable
+    QueuedItem findNextItem(Epoch epoch) {
+        if (epoch.open().epochId() != epochId) {
+            return null;
+        }
+        while (!items.isEmpty() && items.firstKey() <= epoch.itemCount()) {
+            removeFirstItem();
+        }
+        return items.get(epoch.itemCount() + 1);
+    }
+
+    void refuseItem(StreamMessage.Item item, LivemirrorException error, boolean isTemporary) {
+        if (refusedNumber != item.number() || poll != null) {
+            refusedNumber = item.number();
+            sendMessage(new StreamMessage.Refused(
+                    epochId, item.number(), isTemporary, IngestMessage.Failure.fromException(error)));
+        }
+    }
+
+    /** Returns whether this member has refused the item that follows {@code epoch}. */
+    boolean isRefusedAfter(Epoch epoch) {
+        return epoch.open().epochId() == epochId && refusedNumber == epoch.itemCount() + 1;
+    }
+
+    /** Reports the progress up to {@code saved}, and answers a poll from the {@code epoch} at the end of the log. */
+    void reportState(RaftGroup group, Epoch epoch, SourceState saved) {
+        boolean isKnown = epoch.open().epochId() == epochId;
+        boolean isOpen = isKnown && group.isDelegated();
+        long savedNumber =
+                saved.epoch().open().epochId() == epochId ? saved.epoch().itemCount() : 0;
+        if (savedNumber > reportedNumber || (poll != null && isOpen && group.getLeaderId() != 0)) {
+            reportedNumber = savedNumber;
+            SourceProgress progress = saved.progress();
+            sendMessage(new StreamMessage.Status(
+                    epochId, savedNumber, progress.sequence(), progress.watermarkMicros(), computeWindowBytes(group)));
+        }
+        if (isOpen && poll != null) {
+            long missingNumber = epoch.itemCount() + 1;
+            while (items.containsKey(missingNumber)) {
+                missingNumber++;
+            }
+            if (missingNumber <= poll.sentNumber()) {
+                sendMessage(new StreamMessage.Missing(epochId, missingNumber, poll.rewindCount()));
+            }
+        } else if (!isOpen && epochId != 0 && (isKnown || group.isLeader()) && (poll != null || !hasReportedEnd)) {
+            hasReportedEnd = true;
+            sendMessage(new StreamMessage.Ended(epochId, group.getTerm()));
+        }
+        poll = null;
+    }
+
+    void selectEpoch(long newEpochId) {
+        if (newEpochId != epochId) {
+            epochId = newEpochId;
+            items.clear();
+            queuedBytes = 0;
+            reportedNumber = 0;
+            refusedNumber = 0;
+            hasReportedEnd = false;
+        }
+    }
+
+    /**
+     * A sender has about one window unsaved, so the items before that are saved, and the other members have them. The first item stays, so that the log can always advance.
+     */
+    private void addItem(QueuedItem queued, int windowBytes) {
+        if (items.containsKey(queued.item().number())) {
+            return;
+        }
+        while (items.size() > 1 && queuedBytes > windowBytes) {
+            queuedBytes -= Objects.requireNonNull(items.remove(items.higherKey(items.firstKey())))
+                    .item()
+                    .computeSize();
+        }
+        if (queued.batch() != null && queuedBytes > MAX_DECODED_QUEUE_BYTES) {
+ queued.batch().discardDecoded(); }
+        items.put(queued.item().number(), queued);
+        queuedBytes += queued.item().computeSize();
+    }
+
+    private void removeFirstItem() {
+        queuedBytes -= items.pollFirstEntry().getValue().item().computeSize();
+    }
+}

@@ -1,0 +1,165 @@
+package io.livemirror.protocol.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Encodes a {@link StreamMessage} as its type id and its fields. An id is never reused for another type. */
+final class StreamMessageCodec {
+    private static final byte OPEN_REQUEST = 1;
+    private static final byte OFFER = 2;
+    private static final byte REDIRECT = 3;
+    private static final byte OPENED = 4;
+    private static final byte ITEM = 5;
+    private static final byte POLL = 6;
+    private static final byte STATUS = 7;
+    private static final byte MISSING = 8;
+    private static final byte CONTROL = 9;
+    private static final byte REFUSED = 10;
+    private static final byte ENDED = 11;
+    private static final byte REJECTED = 12;
+
+    private StreamMessageCodec() {}
+
+    static void writeMessage(StreamMessage message, ByteBuf output) {
+        switch (message) {
+            case StreamMessage.OpenRequest openRequest ->
+                output.writeByte(OPEN_REQUEST)
+                        .writeLong(openRequest.generation())
+                        .writeLong(openRequest.attemptNumber())
+                        .writeBoolean(openRequest.hasOpened())
+                        .writeLong(openRequest.streamId())
+                        .writeLong(openRequest.savedBatchCount());
+            case StreamMessage.Offer offer -> output.writeByte(OFFER).writeLong(offer.generation());
+            case StreamMessage.Redirect redirect -> {
+                output.writeByte(REDIRECT);
+                writeIds(output, redirect.nodeIds());
+            }
+            case StreamMessage.Opened opened -> {
+                output.writeByte(OPENED)
+                        .writeLong(opened.attemptNumber())
+                        .writeLong(opened.epochId())
+                        .writeLong(opened.term())
+                        .writeLong(opened.streamId())
+                        .writeLong(opened.batchCount())
+                        .writeLong(opened.sequence())
+                        .writeLong(opened.watermarkMicros())
+                        .writeLong(opened.wallMicros())
+                        .writeInt(opened.windowBytes());
+                writeIds(output, opened.memberIds());
+            }
+            case StreamMessage.Item item -> {
+                output.writeByte(ITEM)
+                        .writeLong(item.epochId())
+                        .writeLong(item.number())
+                        .writeLong(item.numberedMicros())
+                        .writeByte(item.kind());
+                writeBytes(output, item.bytes());
+            }
+            case StreamMessage.Poll poll ->
+                output.writeByte(POLL)
+                        .writeLong(poll.epochId())
+                        .writeLong(poll.sentNumber())
+                        .writeInt(poll.rewindCount());
+            case StreamMessage.Status status ->
+                output.writeByte(STATUS)
+                        .writeLong(status.epochId())
+                        .writeLong(status.savedNumber())
+                        .writeLong(status.sequence())
+                        .writeLong(status.watermarkMicros())
+                        .writeInt(status.windowBytes());
+            case StreamMessage.Missing missing ->
+                output.writeByte(MISSING)
+                        .writeLong(missing.epochId())
+                        .writeLong(missing.number())
+                        .writeInt(missing.rewindCount());
+            case StreamMessage.Control control -> {
+                output.writeByte(CONTROL).writeLong(control.epochId()).writeLong(control.controlNumber());
+                writeBytes(output, control.token());
+            }
+            case StreamMessage.Refused refused -> {
+                output.writeByte(REFUSED)
+                        .writeLong(refused.epochId())
+                        .writeLong(refused.number())
+                        .writeBoolean(refused.isTemporary());
+                writeFailure(output, refused.failure());
+            }
+            case StreamMessage.Ended ended ->
+                output.writeByte(ENDED).writeLong(ended.epochId()).writeLong(ended.term());
+            case StreamMessage.Rejected rejected -> {
+                output.writeByte(REJECTED).writeLong(rejected.catalogVersion());
+                writeFailure(output, rejected.failure());
+            }
+        }
+    }
+
+    static StreamMessage readMessage(ByteBuf input) {
+        byte type = input.readByte();
+        return switch (type) {
+            case OPEN_REQUEST ->
+                new StreamMessage.OpenRequest(
+                        input.readLong(), input.readLong(), input.readBoolean(), input.readLong(), input.readLong());
+            case OFFER -> new StreamMessage.Offer(input.readLong());
+            case REDIRECT -> new StreamMessage.Redirect(readIds(input));
+            case OPENED ->
+                new StreamMessage.Opened(
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readInt(),
+                        readIds(input));
+            case ITEM ->
+                new StreamMessage.Item(
+                        input.readLong(), input.readLong(), input.readLong(), input.readByte(), readBytes(input));
+            case POLL -> new StreamMessage.Poll(input.readLong(), input.readLong(), input.readInt());
+            case STATUS ->
+                new StreamMessage.Status(
+                        input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readInt());
+            case MISSING -> new StreamMessage.Missing(input.readLong(), input.readLong(), input.readInt());
+            case CONTROL -> new StreamMessage.Control(input.readLong(), input.readLong(), readBytes(input));
+            case REFUSED ->
+                new StreamMessage.Refused(input.readLong(), input.readLong(), input.readBoolean(), readFailure(input));
+            case ENDED -> new StreamMessage.Ended(input.readLong(), input.readLong());
+            case REJECTED -> new StreamMessage.Rejected(input.readLong(), readFailure(input));
+
+            default ->
+                throw new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "unknown stream message type=" + type);
+        };
+    }
+
+    private static void writeBytes(ByteBuf output, byte[] bytes) {
+        output.writeInt(bytes.length).writeBytes(bytes);
+    }
+
+    private static byte[] readBytes(ByteBuf input) {
+        return ByteBufUtil.getBytes(input.readSlice(input.readInt()));
+    }
+
+    private static void writeIds(ByteBuf output, List<Integer> ids) {
+        output.writeInt(ids.size());
+        ids.forEach(output::writeInt);
+    }
+
+    private static List<Integer> readIds(ByteBuf input) {
+        return Stream.generate(input::readInt).limit(input.readInt()).toList();
+    }
+
+    private static void writeFailure(ByteBuf output, IngestMessage.Failure failure) {
+        writeBytes(output, failure.sqlState().getBytes(UTF_8));
+        writeBytes(output, failure.message().getBytes(UTF_8));
+    }
+
+    private static IngestMessage.Failure readFailure(ByteBuf input) {
+        return new IngestMessage.Failure(new String(readBytes(input), UTF_8), new String(readBytes(input), UTF_8));
+    }
+}
