@@ -167,12 +167,13 @@ def check_background_load(history):
         yield event, sources and f"anomalies in sources={sources}"
 
 
-def check_slow_leader(history):
-    """A node whose disk is slow for 30 s has handed over all its sources by then."""
+def check_slow_disk(history):
+    """Changes are applied in each half of the time for which one node has a slow disk."""
     for fault in history.events["slow_disk"]:
         samples = [event for event in history.events["progress"] if fault["start_time"] < event["time"] < fault["time"]]
-        led_counts = [sum(row[1] == str(fault["node"]) for row in sample["rows"]) for sample in samples]
-        yield fault, 0 not in led_counts and f"the node led source_counts={led_counts}"
+        counts = [sum(int(row[2] or 0) for row in sample["rows"]) for sample in samples]
+        advances = len(counts) >= 3 and counts[0] < counts[len(counts) // 2] < counts[-1]
+        yield fault, not advances and f"change_counts={counts}"
 
 
 def is_corrupt_read(history, event):
@@ -284,7 +285,7 @@ CHECKS = [
     check_repeatable_read,
     check_ingest_exits,
     check_background_load,
-    check_slow_leader,
+    check_slow_disk,
     check_errors,
     check_memory_bound,
     check_healthy_lag,

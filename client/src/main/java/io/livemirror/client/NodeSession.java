@@ -17,6 +17,7 @@ final class NodeSession implements Connector.ConnectionListener {
     private static final long RECONNECT_DELAY_MICROS = 50_000;
     private static final long REFUSAL_DELAY_MICROS = 1_000_000;
     private static final WriteBufferWaterMark QUEUE_LIMITS = new WriteBufferWaterMark(512 << 10, 1 << 20);
+    private static final int MAX_QUEUED_BYTES = 12 << 20;
 
     /** The clock offset decays by this fraction of the elapsed time, which exceeds the drift of two clocks. */
     private static final int DRIFT_DIVISOR = 2_000;
@@ -42,7 +43,9 @@ final class NodeSession implements Connector.ConnectionListener {
             nextConnectMicros = Long.MAX_VALUE;
             loop.connectSession(nodeId, this);
         }
-        if (channel == null || (envelope.message() instanceof StreamMessage.Item && !channel.isWritable())) {
+        if (channel == null
+                || (envelope.message() instanceof StreamMessage.Item
+                        && channel.bytesBeforeWritable() > MAX_QUEUED_BYTES)) {
             return false;
         }
         envelopes.add(envelope);
@@ -51,6 +54,10 @@ final class NodeSession implements Connector.ConnectionListener {
             writeFrame();
         }
         return true;
+    }
+
+    boolean isWritable() {
+        return channel != null && channel.isWritable();
     }
 
     void flushMessages() {

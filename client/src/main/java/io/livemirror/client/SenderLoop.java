@@ -21,6 +21,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Runs all senders of a client on one network thread, over one session per node. */
 final class SenderLoop implements SenderNetwork {
+    /** The shortest time between two frames to a node. A packet costs far more than its bytes. */
+    private static final long TICK_MICROS = 1_000;
+
     private final EventLoop eventLoop;
     private final Connector connector;
     private final Map<Integer, String> advertisedAddresses = new ConcurrentHashMap<>();
@@ -33,6 +36,7 @@ final class SenderLoop implements SenderNetwork {
     private final Queue<SourceSender> scheduledSenders = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTickScheduled = new AtomicBoolean();
     private final Int2IntCounterMap connectionCounts = new Int2IntCounterMap(0);
+    private volatile long tickMicros = getMicros() - TICK_MICROS;
     private String lastConnectionError = "no leader";
 
     SenderLoop(EventLoop eventLoop, Connector connector) {
@@ -63,6 +67,12 @@ final class SenderLoop implements SenderNetwork {
                 .trySend(envelope);
     }
 
+    @Override
+    public boolean isWritable(int nodeId) {
+        NodeSession session = sessions.get(nodeId);
+        return session != null && session.isWritable();
+    }
+
     void addAdvertisedAddresses(IngestMessage.Directory directory) {
         advertisedAddresses.putAll(directory.addresses());
     }
@@ -91,7 +101,12 @@ final class SenderLoop implements SenderNetwork {
     void scheduleSender(SourceSender sender) {
         scheduledSenders.add(sender);
         if (!isTickScheduled.get() && isTickScheduled.compareAndSet(false, true) && !eventLoop.isShuttingDown()) {
-            eventLoop.execute(this::runTick);
+            long delayMicros = tickMicros + TICK_MICROS - getMicros();
+            if (delayMicros > 0) {
+                var _ = eventLoop.schedule(this::runTick, delayMicros, TimeUnit.MICROSECONDS);
+            } else {
+                eventLoop.execute(this::runTick);
+            }
         }
     }
 
@@ -139,6 +154,7 @@ final class SenderLoop implements SenderNetwork {
     }
 
     private void runTick() {
+        tickMicros = getMicros();
         isTickScheduled.set(false);
         for (int remaining = scheduledSenders.size(); remaining > 0; remaining--) {
             scheduledSenders.remove().advanceSending();

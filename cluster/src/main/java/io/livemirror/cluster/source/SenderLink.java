@@ -7,7 +7,8 @@ public interface SenderLink {
     /** Queues a message until {@link #flushMessages}. */
     void sendMessage(Envelope envelope);
 
-    void flushMessages();
+    /** Sends the queued messages, or returns the nanoseconds after which it must be called again. Otherwise returns the maximum. */
+    long flushMessages();
 
     boolean isOpen();
 }

@@ -191,8 +191,7 @@ public final class SourceNode implements IngestService, ServingStores {
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
     public long runCycle() {
         long logDelayNanos = log.runCycle();
- senderLinks.forEach(SenderLink::flushMessages);
- senderLinks.removeIf(link -> !link.isOpen());
+        logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
         long[] pinnedTimestamps = pins.findDurableTimestamps();
         if (pinnedTimestamps != null) {
             objects.setPinnedTimestamps(pinnedTimestamps);
@@ -341,6 +340,16 @@ public final class SourceNode implements IngestService, ServingStores {
 
     ReplayEnvironment getReplayEnvironment() {
         return replayEnvironment;
+    }
+
+    /** Returns the nanoseconds until the messages that it holds back are due. */
+    private long flushSenderLinks() {
+        senderLinks.removeIf(link -> !link.isOpen());
+        long delayNanos = Long.MAX_VALUE;
+        for (SenderLink link : senderLinks) {
+            delayNanos = Math.min(delayNanos, link.flushMessages());
+        }
+        return delayNanos;
     }
 
     private void applyCatalog(Catalog newer) {

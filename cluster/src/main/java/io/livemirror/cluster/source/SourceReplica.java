@@ -34,10 +34,8 @@ final class SourceReplica {
     private static final long RESTORE_RETRY_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
     private static final long REPAIR_RETRY_MICROS = TimeUnit.SECONDS.toMicros(5);
-    /** A follower with a larger replay backlog slows the source down, so that it does not fall behind for ever. */
-    private static final long BACKPRESSURE_BACKLOG_BYTES = 16 << 20;
 
-    /** A follower with a larger backlog is recovering from a fault, and the source does not wait for it. */
+    /** A replica with a larger backlog is recovering from a fault, or is too slow. The sender waits only for the faster one. */
     private static final long RECOVERING_BACKLOG_BYTES = 32 << 20;
 
     /** A recovering follower is up to date, and so ready and fit to lead, once its backlog is this small. */
@@ -45,6 +43,9 @@ final class SourceReplica {
 
     /** A leader that cannot write a checkpoint stops its sender at this share of the log, and leaves the rest to other sources. */
     private static final double MAX_LOG_SHARE_WITHOUT_CHECKPOINT = 0.1;
+
+    /** A leader keeps its role through a backlog that lasts less than this, as after a large transaction. */
+    private static final long LEADER_BACKLOG_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private final SourceNode node;
     private final RaftGroup group;
@@ -59,6 +60,7 @@ final class SourceReplica {
     private @Nullable String replayError;
     private boolean isReplayErrorCorruption;
     private boolean isUpToDate;
+    private long smallBacklogMicros;
     private long nextRepairMicros = Long.MIN_VALUE;
     private long nextRestoreMicros = Long.MIN_VALUE;
 
@@ -164,14 +166,19 @@ final class SourceReplica {
                 savedState = session.getAppliedState();
             }
         }
+        boolean hasSmallBacklog = backlogBytes < (isUpToDate ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES);
+        if (backlogBytes < RECOVERING_BACKLOG_BYTES) {
+            smallBacklogMicros = node.getClock().getMicros();
+        }
         isUpToDate = publishedStore != null
-                && (control != null
-                        || backlogBytes < (isUpToDate ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES));
+                && (hasSmallBacklog
+                        || (control != null
+                                && node.getClock().getMicros() - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS));
         if (session != null) {
             session.setLive(isUpToDate || control != null);
         }
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
-        group.setApplicationState(computeApplicationState(backlogBytes), submittedIndex);
+        group.setApplicationState(computeApplicationState(), submittedIndex);
         group.setApplicationBackpressure(
                 cannotWriteCheckpoint() && group.computeOwnShare() > MAX_LOG_SHARE_WITHOUT_CHECKPOINT);
         ingest.advanceStreams(savedIndex, publishedStore != null || control != null ? savedState : SourceState.INITIAL);
@@ -185,12 +192,12 @@ final class SourceReplica {
                 : node.getPins().limitHorizon(definition.id(), store, node.getHorizonMicros());
     }
 
-    private ApplicationState computeApplicationState(long backlogBytes) {
+    private ApplicationState computeApplicationState() {
         if (isUpToDate && isDamaged()) {
             return ApplicationState.DAMAGED;
         }
         if (isUpToDate) {
-            return backlogBytes > BACKPRESSURE_BACKLOG_BYTES ? ApplicationState.BACKLOGGED : ApplicationState.SERVING;
+            return ApplicationState.SERVING;
         }
         return session != null && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
     }

@@ -9,9 +9,7 @@ public enum ApplicationState {
     /** It runs, but has lost a part of its state, so it should lead only if no member is serving. */
     DAMAGED(MemberFlags.DAMAGED),
     /** It has applied nearly all committed entries. */
-    SERVING(MemberFlags.SERVING),
-    /** It is serving, but the leader should delay new data until it has applied more. */
-    BACKLOGGED(MemberFlags.SERVING | MemberFlags.BACKLOGGED);
+    SERVING(MemberFlags.SERVING);
 
     final int flags;
 

@@ -7,7 +7,7 @@ import org.agrona.collections.Int2IntCounterMap;
  * that rejoins would get so much at once that copying it would stall this node's log thread, and so its other sources.
  */
 final class CatchUpWindows {
-    private static final int BYTES_PER_PEER = 12 << 20;
+    private static final int BYTES_PER_PEER = 4 << 20;
 
     private final Int2IntCounterMap laggingCountsByNode = new Int2IntCounterMap(0);
 

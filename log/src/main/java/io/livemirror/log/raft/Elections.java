@@ -13,7 +13,7 @@ final class Elections {
     private final long leaderTimeoutNanos;
     private @Nullable Ballot ballot;
     private long requestedIndex;
- private long deadlineNanos;
+    private long deadlineNanos;
     private long leaderContactNanos;
     private boolean yieldedToCandidate;
     private int supportedCandidateId;
@@ -100,7 +100,7 @@ final class Elections {
             group.enterTerm(log.getTerm() + 1, true);
         }
         ballot = round;
- requestedIndex = log.getLastIndex();
+        requestedIndex = log.getLastIndex();
         Message request = new Message.VoteRequest(
                 group.getGroupId(), log.getTerm(), round.electionId, preVote, log.getLastIndex(), log.getLastTerm());
         group.listPeerIds().forEach(peerId -> group.send(peerId, request));
@@ -140,13 +140,14 @@ final class Elections {
                         granted,
                         group.isConfirmed(),
                         blank,
-                        !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId()), granted && !request.preVote() ? missingEntries : List.of()));
+                        !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId()),
+                        granted && !request.preVote() ? missingEntries : List.of()));
     }
 
     void onVoteResult(int senderId, Message.VoteResult result) {
         if (ballot != null && ballot.electionId == result.electionId()) {
             log.appendSuffix(requestedIndex, result.missingEntries());
- ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+            ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
             if (result.learner()) {
                 ballot.addLearner(senderId);
             }

@@ -39,8 +39,6 @@ final class FollowerProgress {
 
     /** For how many of those it has also been serving. */
     int servingTickCount;
-    /** For how many heartbeat intervals its write delay has been much lower than the leader's. */
-    int fasterTickCount;
 
     FollowerProgress(int nodeId, EntryReader reader, long lastIndex, long nowNanos) {
         this.nodeId = nodeId;

@@ -1,6 +1,5 @@
 package io.livemirror.log.raft;
 
-import java.util.stream.LongStream;
 import io.livemirror.log.wal.Fields;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.log.wal.RecoveredGroup;
@@ -8,6 +7,7 @@ import io.livemirror.log.wal.WalRecord;
 import io.livemirror.log.wal.WriteAheadLog;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,11 +159,19 @@ public final class GroupLog {
      * exceed {@code maxBytes} before the last of them.
      */
     List<LogEntry> findSuffix(long index, long entryTerm, long maxBytes) {
-        if (entryTerm != getLastTerm() || !contains(index, entryTerm) || index < membershipIndex || index == getLastIndex() || countBytes(index, getLastIndex() - 1) > maxBytes) {
+        if (entryTerm != getLastTerm()
+                || !contains(index, entryTerm)
+                || index < membershipIndex
+                || index == getLastIndex()
+                || countBytes(index, getLastIndex() - 1) > maxBytes) {
             return List.of();
         }
         boolean isCached = LongStream.rangeClosed(index + 1, getLastIndex()).allMatch(entries::isCached);
-        return isCached ? LongStream.rangeClosed(index + 1, getLastIndex()).mapToObj(entries::getEntry).toList() : List.of();
+        return isCached
+                ? LongStream.rangeClosed(index + 1, getLastIndex())
+                        .mapToObj(entries::getEntry)
+                        .toList()
+                : List.of();
     }
 
     /** Appends those of {@code suffix}, which follows {@code previousIndex} in the last entry's term, that the log lacks. */

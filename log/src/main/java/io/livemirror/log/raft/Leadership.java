@@ -90,13 +90,10 @@ final class Leadership {
     boolean hasBackpressure() {
         int fullCount = 0;
         for (FollowerProgress follower : followers) {
-            if (follower.responsive && follower.hasFlag(MemberFlags.BACKLOGGED)) {
-                return true;
-            }
+
             fullCount += follower.hasFlag(MemberFlags.LOG_FULL) ? 1 : 0;
         }
-        return isTransferring()
-                || fullCount > log.getVoterIds().size() - computeMajority()
+        return fullCount > log.getVoterIds().size() - computeMajority()
                 || log.countBytes(group.getCommitIndex(), log.getLastIndex()) >= group.getWindowBytes();
     }
 
@@ -129,9 +126,11 @@ final class Leadership {
         follower.responsive = true;
         follower.flags = result.flags();
         if (result.accepted()) {
-            follower.matchIndex = Math.max(follower.matchIndex, result.index());
-            follower.windowStartIndex = Math.max(follower.windowStartIndex, result.index());
-            follower.nextIndex = Math.max(follower.nextIndex, result.index() + 1);
+            // In a delegated log, a follower can be ahead.
+            long index = Math.min(result.index(), log.getLastIndex());
+            follower.matchIndex = Math.max(follower.matchIndex, index);
+            follower.windowStartIndex = Math.max(follower.windowStartIndex, index);
+            follower.nextIndex = Math.max(follower.nextIndex, index + 1);
         } else if (result.sequence() >= follower.rewindSequence) {
             long index = log.findLastPossibleMatch(result.index(), result.indexTerm());
             boolean needsSnapshot = index == log.getSnapshot().index() && log.getEntryTerm(index) > result.indexTerm();
@@ -216,6 +215,11 @@ final class Leadership {
                 indexes[voterCount++] = follower.matchIndex;
             }
         }
+        return selectMajorityIndex(indexes);
+    }
+
+    /** Returns the highest index that a majority of {@code indexes} has reached. */
+    static long selectMajorityIndex(long[] indexes) {
         Arrays.sort(indexes);
         return indexes[(indexes.length - 1) / 2];
     }
@@ -302,11 +306,13 @@ final class Leadership {
             }
         }
         // A member that stored its own uncommitted removal could have the longest log and be unable to campaign.
+        boolean isSupplied = group.isSuppliedByWriter(follower);
         long lastIndex = isVoter(follower) ? log.getLastIndex() : group.getCommitIndex();
         int windowBytes = follower.lagging
                 ? Math.min(group.getWindowBytes(), node.getCatchUpWindows().getWindowBytes(follower.nodeId))
                 : group.getWindowBytes();
         while (follower.responsive
+                && !isSupplied
                 && follower.nextIndex <= lastIndex
                 && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1) < windowBytes) {
             List<LogEntry> entries = follower.reader.read(follower.nextIndex, lastIndex, windowBytes);
@@ -316,7 +322,8 @@ final class Leadership {
             sendAppend(follower, null, entries, confirms);
         }
         if (follower.heartbeatDue
-                || (follower.responsive && (confirms || follower.sentCommitIndex < group.getCommitIndex()))) {
+                || (follower.responsive
+                        && (confirms || (!isSupplied && follower.sentCommitIndex < group.getCommitIndex())))) {
             sendAppend(follower, null, List.of(), confirms);
         }
     }

@@ -1,7 +1,7 @@
 package io.livemirror.log.raft;
 
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, on a leader, when another member would lead better, and hands the leadership over. */
@@ -11,15 +11,8 @@ final class LeadershipTransfer {
     /** It serves for this many before it takes over from a healthy leader. */
     private static final int PREFERENCE_TICK_COUNT = 50;
 
-    /** Exceeds the period of {@link WriteDelayMonitor}, because two nodes notice a common slowdown at different times. */
-    private static final int FASTER_TICK_COUNT = 15;
-
-    /** A difference of write delays up to this one is not worth a transfer, whatever their ratio. */
-    private static final long INSIGNIFICANT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    private static final int NOT_YET_FAST_FLAGS = MemberFlags.DEMOTED | MemberFlags.WARMING_UP;
     /** More than any rank among the serving members. */
-    private static final int NOT_YET_FAST_PENALTY = 10;
+    private static final int WARMING_UP_PENALTY = 10;
 
     /** Less than that for not serving, because only a serving leader writes the checkpoint that frees the log. */
     private static final int LOG_FULL_PENALTY = 20;
@@ -63,16 +56,17 @@ final class LeadershipTransfer {
         }
         int flags = group.computeFlags();
         int penalty = computePenalty(node.getNodeId(), flags);
-        successor = penalty >= LOG_FULL_PENALTY ? findFitterVoter(penalty) : chooseOptionalSuccessor(penalty, flags);
+        successor = penalty >= LOG_FULL_PENALTY ? findFitterVoter(penalty) : findPreferredSuccessor(penalty);
         successorNotified = false;
         deadlineNanos = nowNanos + node.getOptions().electionTimeoutNanos() / 2;
     }
 
-    /** Hands over once the successor has every entry. */
+    /** Hands over once the successor has every entry. In a delegated log, its voters give it the last ones. */
     void continueTransfer() {
         if (successor != null
                 && !successorNotified
-                && successor.matchIndex == group.getLog().getLastIndex()) {
+                && (group.isDelegated()
+                        || successor.matchIndex == group.getLog().getLastIndex())) {
             successorNotified = true;
             group.send(successor.nodeId, new Message.TakeLeadership(group.getGroupId(), group.getTerm()));
             group.markChanged();
@@ -86,7 +80,7 @@ final class LeadershipTransfer {
         FollowerProgress best = null;
         for (FollowerProgress follower : followers) {
             int penalty = computePenalty(follower.nodeId, follower.flags)
-                    + (follower.hasFlag(NOT_YET_FAST_FLAGS) ? NOT_YET_FAST_PENALTY : 0);
+                    + (follower.hasFlag(MemberFlags.WARMING_UP) ? WARMING_UP_PENALTY : 0);
             if (penalty < bestPenalty && follower.currentTickCount >= requiredTickCount && isVoter(follower)) {
                 bestPenalty = penalty;
                 best = follower;
@@ -95,41 +89,16 @@ final class LeadershipTransfer {
         return best;
     }
 
-    /**
-     * Returns a serving follower that is much faster than this leader, or that is preferred and not clearly slower.
-     * Between the two thresholds the leadership stays where it is.
-     */
-    private @Nullable FollowerProgress chooseOptionalSuccessor(int leaderPenalty, int leaderFlags) {
-        long leaderDelayNanos = MemberFlags.decodeDelayNanos(leaderFlags);
-        int bestPenalty = LOG_FULL_PENALTY;
-        FollowerProgress best = null;
-        boolean isDemotion = false;
-        for (FollowerProgress follower : followers) {
-            int penalty = computePenalty(follower.nodeId, follower.flags);
-            long delayNanos = MemberFlags.decodeDelayNanos(follower.flags);
-            // A node that has not measured its delay, or whose release does not report it, sends 0.
-            boolean isMuchFaster = delayNanos > 0 && leaderDelayNanos > 2 * delayNanos + INSIGNIFICANT_DELAY_NANOS;
-            boolean isPreferred =
-                    penalty < leaderPenalty && delayNanos <= leaderDelayNanos * 3 / 2 + INSIGNIFICANT_DELAY_NANOS / 2;
-            follower.fasterTickCount = isMuchFaster ? Math.min(follower.fasterTickCount + 1, FASTER_TICK_COUNT) : 0;
-            if ((follower.fasterTickCount == FASTER_TICK_COUNT || isPreferred)
-                    && penalty < bestPenalty
-                    && follower.servingTickCount >= PREFERENCE_TICK_COUNT
-                    && !follower.hasFlag(NOT_YET_FAST_FLAGS)
-                    && isVoter(follower)) {
-                bestPenalty = penalty;
-                best = follower;
-                isDemotion = isMuchFaster;
-            }
-        }
-        TransferSchedule schedule = node.getTransferSchedule();
-        if (best == null || !schedule.tryStartOptionalTransfer(node.getNowNanos())) {
-            return null;
-        }
-        if (isDemotion) {
-            schedule.recordDemotion(node.getNowNanos());
-        }
-        return best;
+    /** Returns a follower that the placement prefers and that has served for a while, at the pace of the node's schedule. */
+    private @Nullable FollowerProgress findPreferredSuccessor(int leaderPenalty) {
+        FollowerProgress best = followers.stream()
+                .filter(follower -> follower.servingTickCount >= PREFERENCE_TICK_COUNT
+                        && !follower.hasFlag(MemberFlags.WARMING_UP)
+                        && isVoter(follower))
+                .min(Comparator.comparingInt(follower -> computePenalty(follower.nodeId, follower.flags)))
+                .orElse(null);
+        boolean isPreferred = best != null && computePenalty(best.nodeId, best.flags) < leaderPenalty;
+        return isPreferred && node.getTransferSchedule().tryStartOptionalTransfer(node.getNowNanos()) ? best : null;
     }
 
     private boolean isVoter(FollowerProgress follower) {

@@ -49,6 +49,12 @@ sealed interface Message {
             int flags)
             implements Message {}
 
+    /** What a voter has of a delegated log, whose last entry is of this term; see {@link Delegation}. */
+    record Notice(int groupId, long term, long durableIndex, long lastIndex, int flags) implements Message {}
+
+    /** Entries of this term from a follower that has them from the writer. */
+    record Relay(int groupId, long term, long previousIndex, List<LogEntry> entries) implements Message {}
+
     /** Asks for a vote in {@code term}, or if {@code preVote}, whether one would be granted in the next term. */
     record VoteRequest(int groupId, long term, long electionId, boolean preVote, long lastIndex, long lastTerm)
             implements Message {}
@@ -58,10 +64,17 @@ sealed interface Message {
      *
      * @param blank whether the voter's disk has no record of any vote or entry
      * @param learner whether it has no leader and, as far as its log says, no vote
- * @param missingEntries what the voter has after the last entry of the request. The vote counts once the candidate has them too.
+     * @param missingEntries what the voter has after the last entry of the request. The vote counts once the candidate has them too.
      */
     record VoteResult(
-            int groupId, long term, long electionId, boolean granted, boolean confirmed, boolean blank, boolean learner, List<LogEntry> missingEntries)
+            int groupId,
+            long term,
+            long electionId,
+            boolean granted,
+            boolean confirmed,
+            boolean blank,
+            boolean learner,
+            List<LogEntry> missingEntries)
             implements Message {}
 
     /** Tells a follower that has the leader's whole log to start an election now. */

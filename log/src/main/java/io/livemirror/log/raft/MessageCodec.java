@@ -15,6 +15,8 @@ final class MessageCodec {
     private static final byte VOTE_RESULT = 4;
     private static final byte TAKE_LEADERSHIP = 5;
     private static final byte REMOVE = 6;
+    private static final byte NOTICE = 7;
+    private static final byte RELAY = 8;
     private static final int MAX_FIXED_BYTES = 64;
 
     private MessageCodec() {}
@@ -22,10 +24,12 @@ final class MessageCodec {
     static int computeMaximumBytes(Message message) {
         int byteCount = MAX_FIXED_BYTES;
         if (message instanceof Message.VoteResult result) {
- byteCount += countEntryBytes(result.missingEntries());
- } else if (message instanceof Message.Append append) {
- byteCount += countEntryBytes(append.entries());
- Snapshot snapshot = append.snapshot();
+            byteCount += countEntryBytes(result.missingEntries());
+        } else if (message instanceof Message.Relay relay) {
+            byteCount += countEntryBytes(relay.entries());
+        } else if (message instanceof Message.Append append) {
+            byteCount += countEntryBytes(append.entries());
+            Snapshot snapshot = append.snapshot();
             byteCount += snapshot == null ? 0 : snapshot.getEncodedBytes();
         }
         return byteCount;
@@ -71,8 +75,15 @@ final class MessageCodec {
                 Fields.putBoolean(target, result.confirmed());
                 Fields.putBoolean(target, result.blank());
                 Fields.putBoolean(target, result.learner());
- encodeEntries(result.missingEntries(), target);
+                encodeEntries(result.missingEntries(), target);
             }
+            case Message.Notice notice ->
+                target.put(NOTICE)
+                        .putLong(notice.durableIndex())
+                        .putLong(notice.lastIndex())
+                        .putInt(notice.flags());
+            case Message.Relay relay ->
+                encodeEntries(relay.entries(), target.put(RELAY).putLong(relay.previousIndex()));
             case Message.TakeLeadership _ -> target.put(TAKE_LEADERSHIP);
             case Message.Remove remove -> target.put(REMOVE).putLong(remove.commitIndex());
         }
@@ -113,8 +124,11 @@ final class MessageCodec {
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
-                        Fields.getBoolean(source), decodeEntries(source));
- case TAKE_LEADERSHIP -> new Message.TakeLeadership(groupId, term);
+                        Fields.getBoolean(source),
+                        decodeEntries(source));
+            case NOTICE -> new Message.Notice(groupId, term, source.getLong(), source.getLong(), source.getInt());
+            case RELAY -> new Message.Relay(groupId, term, source.getLong(), decodeEntries(source));
+            case TAKE_LEADERSHIP -> new Message.TakeLeadership(groupId, term);
             case REMOVE -> new Message.Remove(groupId, term, source.getLong());
             default ->
                 throw new IllegalArgumentException("unknown messageType=%d for groupId=%d".formatted(type, groupId));

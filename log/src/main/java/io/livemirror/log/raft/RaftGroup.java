@@ -26,7 +26,7 @@ public final class RaftGroup {
     private Runnable listener = () -> {};
     private BooleanSupplier electionGuard = () -> true;
     private @Nullable Leadership leadership;
-    private @Nullable Following following;
+    private @Nullable FollowerRole followerRole;
     private boolean leaderKnown;
     private long incarnation;
     private boolean confirmed;
@@ -36,6 +36,8 @@ public final class RaftGroup {
     private long consumedIndex;
     private boolean hasApplicationBackpressure;
     private ApplicationState applicationState = ApplicationState.ABSENT;
+    private @Nullable Delegation delegation;
+    private long confirmedIndex;
     private long delegatedTerm = -1;
     private long delegationIndex;
     private long sealingTerm;
@@ -124,7 +126,7 @@ public final class RaftGroup {
         if (leadership != null) {
             return node.getNodeId();
         }
-        return following != null && leaderKnown ? following.leaderId : 0;
+        return followerRole != null && leaderKnown ? followerRole.leaderId : 0;
     }
 
     /** Returns the member that this leader has told to take over, or 0. */
@@ -175,10 +177,20 @@ public final class RaftGroup {
     public void setDelegated(boolean isDelegated) {
         delegationIndex = isDelegated() ? delegationIndex : log.getLastIndex();
         delegatedTerm = isDelegated ? getTerm() : -1;
+        if (isDelegated && findDelegation() == null && log.getVoterIds().contains(node.getNodeId())) {
+            delegation = new Delegation(this, node);
+        }
     }
 
     public boolean isDelegated() {
         return delegatedTerm == getTerm();
+    }
+
+    /** Asks the other members for the next entries of a delegated log, until this member appends one by itself again. */
+    public void requestRelays() {
+        if (delegation != null) {
+            delegation.requestRelays();
+        }
     }
 
     /** Ends a delegation without its writer: the leader stands for election in the next term. */
@@ -190,7 +202,7 @@ public final class RaftGroup {
 
     /** Returns a number that stays the same while this member leads or seals, so that no other has led; otherwise 0. */
     public long getTenure() {
-        return leadership != null || (sealingTerm == getTerm() && following == null) ? tenure : 0;
+        return leadership != null || (sealingTerm == getTerm() && followerRole == null) ? tenure : 0;
     }
 
     /** Returns whether the leader waits for the end of the delegation to change the voters. */
@@ -213,12 +225,13 @@ public final class RaftGroup {
         hasApplicationBackpressure = isApplied;
     }
 
-    /** Returns whether the leader should delay new data. It may still append the entries that free space. */
+    /** Returns whether this member should delay new data. It may still append the entries that free space. */
     public boolean hasBackpressure() {
-        return node.hasBackpressure()
-                || hasApplicationBackpressure
-                || applicationState == ApplicationState.BACKLOGGED
-                || (leadership != null && leadership.hasBackpressure());
+        if (node.hasBackpressure() || (hasApplicationBackpressure && leadership != null)) {
+            return true;
+        }
+        Delegation current = isDelegated() ? findDelegation() : null;
+        return current != null ? current.hasBackpressure() : leadership != null && leadership.hasBackpressure();
     }
 
     /** Appends an entry and returns its index. It is lost if another leader replaces it before it is committed. */
@@ -228,6 +241,9 @@ public final class RaftGroup {
                     "nodeId=%d cannot append to groupId=%d in term=%d".formatted(node.getNodeId(), groupId, getTerm()));
         }
         log.append(new LogEntry(getTerm(), false, header, body));
+        if (isDelegated() && delegation != null) {
+            delegation.onDirectAppend();
+        }
         markChanged();
         return log.getLastIndex();
     }
@@ -254,9 +270,13 @@ public final class RaftGroup {
                 (double) log.getEntryCount() / options.maxEntryCount());
     }
 
-    /** Returns the highest index that no responsive follower of this member needs any more. */
+    /** Returns the highest index that no responsive member needs from this one any more. */
     public long computeReplicatedIndex() {
-        return leadership == null ? commitIndex : Math.min(commitIndex, leadership.computeReplicatedIndex());
+        if (leadership != null) {
+            return Math.min(commitIndex, leadership.computeReplicatedIndex());
+        }
+        Delegation current = findDelegation();
+        return current == null ? commitIndex : Math.min(commitIndex, current.computeReplicatedIndex());
     }
 
     /** Replaces the committed entries up to {@code index} with the application's {@code snapshotData}. */
@@ -306,6 +326,9 @@ public final class RaftGroup {
                 send(senderId, new Message.AppendResult(groupId, getTerm(), -1, incarnation, false, 0, 0, 0));
             case Message.AppendResult result
             when current && leadership != null -> leadership.onAppendResult(senderId, result);
+            case Message.Notice notice when current -> onNotice(senderId, notice);
+            case Message.Relay relay
+            when current && log.getLastTerm() == getTerm() -> log.appendSuffix(relay.previousIndex(), relay.entries());
             case Message.TakeLeadership _ when current -> elections.startRound(false);
             case Message.Remove remove when current -> onRemove(remove);
             default -> {}
@@ -324,11 +347,18 @@ public final class RaftGroup {
     void tick() {
         markChanged();
         relocator.startIfDue();
+        Delegation current = findDelegation();
+        if (current != null) {
+            current.tick();
+            if (current.isLeaderTooFarBehind()) {
+                elections.startRound(false);
+            }
+        }
         if (leadership != null && !leadership.tick()) {
             resign();
         }
-        if (following != null && leaderKnown) {
-            following.requestResult();
+        if (followerRole != null && leaderKnown) {
+            followerRole.requestResult();
         }
     }
 
@@ -346,6 +376,10 @@ public final class RaftGroup {
                 caughtUp = true;
             }
         }
+        Delegation current = findDelegation();
+        if (current != null) {
+            commitIndex = Math.max(commitIndex, current.computeCommitIndex());
+        }
         long previousTerm = getTerm();
         listener.run();
         changed = false;
@@ -355,10 +389,14 @@ public final class RaftGroup {
         if (log.arePromisesDurable()) {
             deferredSends.forEach(Runnable::run);
             deferredSends.clear();
+            current = findDelegation();
+            if (current != null) {
+                current.sendMessages();
+            }
             if (leadership != null) {
                 leadership.replicate();
-            } else if (following != null) {
-                following.acknowledge();
+            } else if (followerRole != null) {
+                followerRole.acknowledge();
             }
         }
         relocator.continueCopying();
@@ -368,6 +406,28 @@ public final class RaftGroup {
     /** Returns, on a leader, whether the writer may have chosen entries that this log lacks. */
     boolean hasActiveWriter() {
         return isDelegated() && commitIndex >= delegationIndex;
+    }
+
+    /** Returns null unless this voter's log is or was delegated, in this term and with these voters. */
+    @Nullable
+    Delegation findDelegation() {
+        if (delegation != null && !delegation.isCurrent()) {
+            delegation = null;
+        }
+        return delegation;
+    }
+
+    /** Returns whether {@code follower} gets the next entries from the writer, or from a member that is nearer to it. */
+    boolean isSuppliedByWriter(FollowerProgress follower) {
+        Delegation current = findDelegation();
+        if (current == null
+                || !isDelegated()
+                || follower.matchIndex < delegationIndex
+                || !log.getVoterIds().contains(follower.nodeId)) {
+            return false;
+        }
+        return follower.hasFlag(MemberFlags.DIRECT)
+                || (!current.isDirect() && !follower.lagging && current.countPeersWithFlag(MemberFlags.DIRECT) > 0);
     }
 
     boolean mayWinElection() {
@@ -394,7 +454,7 @@ public final class RaftGroup {
     void enterTerm(long term, boolean votes) {
         resign();
         forgetLeader();
-        following = null;
+        followerRole = null;
         boolean entersEpoch = GroupRecovery.computeEpochTerm(term) > getTerm();
         log.setTerm(term, votes);
         elections.discardBallot();
@@ -407,7 +467,7 @@ public final class RaftGroup {
     void becomeLeader(List<Integer> voterIds) {
         confirmed = true;
         commitIndex = Math.max(commitIndex, log.getSnapshot().index());
-        following = null;
+        followerRole = null;
         tenure = sealingTerm == getTerm() ? tenure : getTerm();
         leadership = new Leadership(this, node, log, voterIds);
         if (sealingTerm == getTerm() && sealedLeadership != null) {
@@ -443,7 +503,12 @@ public final class RaftGroup {
     }
 
     int computeFlags() {
-        return applicationState.flags | node.computeFlags() | (confirmed ? MemberFlags.CONFIRMED : 0);
+        Delegation current = findDelegation();
+        return applicationState.flags
+                | node.computeFlags()
+                | (current != null && current.isDirect() ? MemberFlags.DIRECT : 0)
+                | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
+                | (confirmed ? MemberFlags.CONFIRMED : 0);
     }
 
     void resign() {
@@ -453,23 +518,36 @@ public final class RaftGroup {
         }
     }
 
+    private void onNotice(int senderId, Message.Notice notice) {
+        Delegation current = findDelegation();
+        if (current != null) {
+            current.onNotice(senderId, notice);
+        }
+    }
+
     private void onAppend(int senderId, Message.Append append) {
-        if (following == null) {
-            following = new Following(this, log, senderId);
+        if (followerRole == null) {
+            followerRole = new FollowerRole(this, log, senderId);
         }
         leaderKnown = true;
         elections.onLeaderContact();
-        if (!following.onAppend(append)) {
+        if (!followerRole.onAppend(append)) {
             return;
         }
         joined = true;
-        confirmed |= append.confirmedIncarnation() == incarnation;
-        long verifiedCommitIndex = Math.min(append.commitIndex(), following.getVerifiedIndex());
+        if (!confirmed && append.confirmedIncarnation() == incarnation) {
+            confirmed = true;
+            // Two followers can have committed more than their leader knows.
+            confirmedIndex = log.getLastIndex();
+        }
+        long verifiedCommitIndex = Math.min(append.commitIndex(), followerRole.getVerifiedIndex());
         commitIndex = Math.max(
                 commitIndex, Math.max(verifiedCommitIndex, log.getSnapshot().index()));
         // Only a confirmed member knows that its leader is not obsolete, and only a leader that has committed in its
         // own term knows everything that was committed before.
-        caughtUp |= confirmed && commitIndex >= append.commitIndex() && log.getEntryTerm(commitIndex) == getTerm();
+        caughtUp |= confirmed
+                && commitIndex >= Math.max(append.commitIndex(), Math.min(confirmedIndex, log.getLastIndex()))
+                && log.getEntryTerm(commitIndex) == getTerm();
     }
 
     private void onRemove(Message.Remove remove) {
@@ -481,7 +559,7 @@ public final class RaftGroup {
 
     private void discardLog(long committedTerm, long committedIndex) {
         log.discard(committedTerm, committedIndex);
-        following = null;
+        followerRole = null;
         confirmed = false;
         incarnation = node.getRandom().nextLong() | 1;
         commitIndex = 0;

@@ -28,6 +28,7 @@ public final class ReplicatedLog implements Closeable {
     private static final int MAX_UNSYNCED_BYTES = 64 << 20;
 
     private static final int MAX_WINDOW_BYTES = 4 << 20;
+    private static final long MIN_STALL_NANOS = 20_000_000;
 
     private final WalEnvironment environment;
     private final LogOptions options;
@@ -38,7 +39,7 @@ public final class ReplicatedLog implements Closeable {
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
     private final CatchUpWindows catchUpWindows = new CatchUpWindows();
-    private final WriteDelayMonitor writeDelays;
+
     private final TransferSchedule transferSchedule;
     private IntConsumer unknownGroupHandler = _ -> {};
     private BooleanSupplier diskSpaceCheck = () -> true;
@@ -47,8 +48,8 @@ public final class ReplicatedLog implements Closeable {
     private long entryCount;
     private boolean stopping;
     private boolean diskStalled;
-    /** Changes only at a tick, because each change makes every follower send a message. */
-    private int speedFlags;
+    private boolean isWarmingUp;
+    private long stallNanos;
 
     /**
      * Recovers the write-ahead log. Each recovered group must be opened or dropped before the first cycle.
@@ -64,7 +65,7 @@ public final class ReplicatedLog implements Closeable {
         outbox = new Outbox(transport);
         nextTickNanos = getNowNanos();
         nextDeadlineNanos = nextTickNanos;
-        writeDelays = new WriteDelayMonitor(nextTickNanos);
+
         transferSchedule = new TransferSchedule(nextTickNanos);
         transport.register(Channel.LOG, new Receiver());
     }
@@ -154,7 +155,7 @@ public final class ReplicatedLog implements Closeable {
 
     /** Returns the total duration of the writes that took 20 ms or more. */
     public long getStallNanos() {
-        return writeDelays.getStallNanos();
+        return stallNanos;
     }
 
     public long getWrittenBytes() {
@@ -185,7 +186,7 @@ public final class ReplicatedLog implements Closeable {
     int computeFlags() {
         return (isFull() ? MemberFlags.LOG_FULL : 0)
                 | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0)
-                | speedFlags;
+                | (isWarmingUp ? MemberFlags.WARMING_UP : 0);
     }
 
     int getWindowBytes() {
@@ -245,20 +246,12 @@ public final class ReplicatedLog implements Closeable {
                 || !diskSpaceCheck.getAsBoolean();
     }
 
-    private int computeSpeedFlags() {
-        long nowNanos = getNowNanos();
-        writeDelays.advanceTime(nowNanos);
-        if (groups.values().stream().anyMatch(RaftGroup::isRecovering)) {
-            transferSchedule.recordRecovery(nowNanos);
-        }
-        return MemberFlags.encodeDelay(writeDelays.getDelayNanos())
-                | (transferSchedule.isDemoted(nowNanos) ? MemberFlags.DEMOTED : 0)
-                | (transferSchedule.isWarmingUp(nowNanos) ? MemberFlags.WARMING_UP : 0);
-    }
-
     private void tick() {
         diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
-        speedFlags = computeSpeedFlags();
+        if (groups.values().stream().anyMatch(RaftGroup::isRecovering)) {
+            transferSchedule.recordRecovery(getNowNanos());
+        }
+        isWarmingUp = transferSchedule.isWarmingUp(getNowNanos());
         catchUpWindows.clear();
         entryCount = 0;
         long firstPosition = wal.getEndPosition();
@@ -299,7 +292,7 @@ public final class ReplicatedLog implements Closeable {
     private final class DurabilityListener implements WriteAheadLog.Listener {
         @Override
         public void onWriteCompleted(long durationNanos) {
-            writeDelays.recordWrite(durationNanos);
+            stallNanos += durationNanos >= MIN_STALL_NANOS ? durationNanos : 0;
         }
 
         @Override

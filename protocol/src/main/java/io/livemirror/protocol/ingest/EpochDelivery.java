@@ -3,40 +3,97 @@ package io.livemirror.protocol.ingest;
 import io.livemirror.protocol.ingest.StreamMessage.Item;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Numbers the items of one epoch, and delivers the unsaved ones to its members. */
 final class EpochDelivery {
+    /** A member counts as congested if a poll takes this much longer than its fastest one. */
+    private static final long CONGESTION_DELAY_MICROS = 100_000;
+
+    /** The least time without progress after which the sender turns to the members that it has left out. */
+    private static final long MIN_RELAY_TIMEOUT_MICROS = 16_000;
+
+    /** A member that falls behind what is saved gets relays, and for this long no second copy from the sender. */
+    private static final long SUSPENSION_MICROS = 1_000_000;
+
     final StreamMessage.Opened opened;
 
     private final SenderNetwork network;
     private final Function<StreamMessage, Envelope> addresser;
     private final List<Member> members;
+    private final DeliveryMode mode;
     private final List<Item> unsavedItems = new ArrayList<>();
     private long unsavedBytes;
     private long savedNumber;
     private long savedBatchCount;
+    private int relayIndex;
+    private int relayTimeoutCount;
+    private long progressMicros;
+    private long meanSaveMicros;
 
     private static final class Member {
         final int nodeId;
         long sentNumber;
         int rewindCount;
+        boolean isActive = true;
+        long suspensionEndMicros = Long.MIN_VALUE;
+        int windowBytes = Integer.MAX_VALUE;
+        long minRoundTripMicros = Long.MAX_VALUE;
+        boolean hasAnsweredQuickly = true;
 
         Member(int nodeId) {
             this.nodeId = nodeId;
         }
     }
 
-    EpochDelivery(StreamMessage.Opened opened, SenderNetwork network, Function<StreamMessage, Envelope> addresser) {
+    EpochDelivery(
+            StreamMessage.Opened opened,
+            DeliveryMode mode,
+            SenderNetwork network,
+            Function<StreamMessage, Envelope> addresser) {
         this.opened = opened;
         this.network = network;
         this.addresser = addresser;
         members = opened.memberIds().stream().map(Member::new).toList();
         savedBatchCount = opened.batchCount();
+        this.mode = mode;
+        members.getFirst().windowBytes = opened.windowBytes();
     }
 
-    long getUnsavedBytes() {
-        return unsavedBytes;
+    /** Returns whether another item could be sent at once. A control entry then never waits behind many unsent batches. */
+    boolean canSendItem() {
+        int waitingCount = 0;
+        int readyCount = 0;
+        for (Member member : members) {
+            if (unsavedBytes >= member.windowBytes) {
+                return false;
+            }
+            if (member.isActive
+                    && Math.max(member.sentNumber, savedNumber) == getLastNumber()
+                    && network.isWritable(member.nodeId)) {
+                readyCount++;
+            } else if (member.isActive) {
+                waitingCount++;
+            }
+        }
+        return readyCount > waitingCount || unsavedItems.isEmpty();
+    }
+
+    void recordStatus(int nodeId, StreamMessage.Status status) {
+        for (Member member : members) {
+            if (member.nodeId == nodeId && status.pollMicros() != 0) {
+                long roundTripMicros = network.getMicros() - status.pollMicros();
+                member.windowBytes = status.windowBytes();
+                member.minRoundTripMicros = Math.min(member.minRoundTripMicros, roundTripMicros);
+                member.hasAnsweredQuickly = roundTripMicros - member.minRoundTripMicros < CONGESTION_DELAY_MICROS;
+            }
+        }
+    }
+
+    /** Returns whether nothing can be saved without the members {@code nodeIds}. */
+    boolean blocksMajority(Set<Integer> nodeIds) {
+        return 2 * nodeIds.size() >= members.size();
     }
 
     long getSavedNumber() {
@@ -59,6 +116,12 @@ final class EpochDelivery {
 
     void discardThrough(long number) {
         savedBatchCount = countBatches(number);
+        progressMicros = network.getMicros();
+        relayTimeoutCount = 0;
+        meanSaveMicros += (progressMicros
+                        - unsavedItems.get((int) (number - savedNumber - 1)).numberedMicros()
+                        - meanSaveMicros)
+                / 8;
         List<Item> saved = unsavedItems.subList(0, (int) (number - savedNumber));
         saved.forEach(item -> unsavedBytes -= item.computeSize());
         saved.clear();
@@ -66,14 +129,41 @@ final class EpochDelivery {
     }
 
     void sendItems() {
-        sendItemsTo(members.getFirst());
+        if (unsavedItems.isEmpty()) {
+            return;
+        }
+        long nowMicros = network.getMicros();
+        long timeoutMicros = Math.max(MIN_RELAY_TIMEOUT_MICROS, 2 * meanSaveMicros) << Math.min(relayTimeoutCount, 6);
+        boolean isRelayed = mode.isRelayed(nowMicros);
+        if (nowMicros - Math.max(progressMicros, unsavedItems.getFirst().numberedMicros()) > timeoutMicros) {
+            relayIndex = isRelayed ? (relayIndex + 1) % members.size() : 0;
+            relayTimeoutCount++;
+            progressMicros = nowMicros;
+            members.forEach(member -> member.suspensionEndMicros = nowMicros);
+        }
+        for (Member member : members) {
+            if (member.isActive && member.sentNumber < savedNumber) {
+                member.suspensionEndMicros = nowMicros + SUSPENSION_MICROS;
+            }
+            boolean wasActive = member.isActive;
+            member.isActive =
+                    isRelayed ? member.equals(members.get(relayIndex)) : nowMicros >= member.suspensionEndMicros;
+            member.sentNumber = Math.max(member.sentNumber, savedNumber);
+            if (member.isActive) {
+                sendItemsTo(member);
+            } else if (wasActive) {
+                sendPoll(member);
+            }
+        }
     }
 
     void sendPolls() {
+        long quickCount =
+                members.stream().filter(member -> member.hasAnsweredQuickly).count();
+        mode.recordRound(2 * quickCount < members.size(), network.getMicros());
         for (Member member : members) {
-            network.trySend(
-                    member.nodeId,
-                    addresser.apply(new StreamMessage.Poll(opened.epochId(), member.sentNumber, member.rewindCount)));
+            member.hasAnsweredQuickly = false;
+            sendPoll(member);
         }
     }
 
@@ -89,8 +179,16 @@ final class EpochDelivery {
         }
     }
 
+    private void sendPoll(Member member) {
+        long sentNumber = member.isActive ? member.sentNumber : StreamMessage.Poll.NOT_SENDING;
+        network.trySend(
+                member.nodeId,
+                addresser.apply(
+                        new StreamMessage.Poll(opened.epochId(), sentNumber, member.rewindCount, network.getMicros())));
+    }
+
     private void sendItemsTo(Member member) {
-        for (long number = Math.max(member.sentNumber, savedNumber) + 1; number <= getLastNumber(); number++) {
+        for (long number = member.sentNumber + 1; number <= getLastNumber(); number++) {
             if (!network.trySend(member.nodeId, addresser.apply(unsavedItems.get((int) (number - savedNumber - 1))))) {
                 return;
             }

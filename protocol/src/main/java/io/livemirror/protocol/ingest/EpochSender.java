@@ -25,9 +25,11 @@ public final class EpochSender {
     private final long senderId;
     private final SenderNetwork network;
     private final Listener listener;
+    private final DeliveryMode mode = new DeliveryMode();
     private final ResendBuffer buffer = new ResendBuffer();
     private final Set<Integer> candidateIds = new LinkedHashSet<>();
     private final Set<Integer> unaskedIds = new LinkedHashSet<>();
+    private final Set<Integer> endedIds = new HashSet<>();
     private final Set<Integer> refusingIds = new HashSet<>();
     private @Nullable EpochDelivery epoch;
     private StreamMessage.@Nullable Refused refusal;
@@ -38,7 +40,7 @@ public final class EpochSender {
     private long attemptNumber = 1;
     private long streamId;
     private long controlCount;
-    private int windowBytes;
+
     private int nodeIndex;
     private long nextPollMicros;
     private long outageStartMicros;
@@ -120,8 +122,8 @@ public final class EpochSender {
             return;
         }
         if (epoch != null) {
-            numberBatches(epoch);
             epoch.sendItems();
+            numberBatches(epoch);
         }
         if (network.getMicros() >= nextPollMicros) {
             nextPollMicros = network.getMicros() + POLL_INTERVAL_MICROS;
@@ -165,7 +167,7 @@ public final class EpochSender {
     private void receiveInEpoch(int nodeId, StreamMessage message, EpochDelivery current) {
         long epochId = current.opened.epochId();
         switch (message) {
-            case StreamMessage.Status status when status.epochId() == epochId -> recordStatus(status, current);
+            case StreamMessage.Status status when status.epochId() == epochId -> recordStatus(nodeId, status, current);
             case StreamMessage.Missing missing
             when missing.epochId() == epochId -> current.rewindMember(nodeId, missing);
             case StreamMessage.Control control
@@ -177,17 +179,23 @@ public final class EpochSender {
             when refused.epochId() == epochId && refused.number() > current.getSavedNumber() ->
                 recordRefusal(nodeId, refused, current);
             case StreamMessage.Ended ended
-            when ended.epochId() == epochId && ended.term() >= current.opened.term() -> leaveEpoch();
+            when ended.epochId() == epochId && ended.term() >= current.opened.term() -> {
+                endedIds.add(nodeId);
+                if (ended.isFromLeader() || current.blocksMajority(endedIds)) {
+                    leaveEpoch();
+                }
+            }
             default -> {}
         }
     }
 
     private void enterEpoch(StreamMessage.Opened opened) {
-        epoch = new EpochDelivery(opened, network, this::addressMessage);
+        epoch = new EpochDelivery(opened, mode, network, this::addressMessage);
         hasOpened = true;
         controlCount = 0;
+        endedIds.clear();
         unansweredPollCount = 0;
-        windowBytes = opened.windowBytes();
+
         nextPollMicros = network.getMicros();
         candidateIds.clear();
         candidateIds.addAll(opened.memberIds());
@@ -223,9 +231,9 @@ public final class EpochSender {
         nextPollMicros = network.getMicros() + (refusal != null && refusal.isTemporary() ? TIMER_INTERVAL_MICROS : 0);
     }
 
-    private void recordStatus(StreamMessage.Status status, EpochDelivery current) {
+    private void recordStatus(int nodeId, StreamMessage.Status status, EpochDelivery current) {
         unansweredPollCount = 0;
-        windowBytes = status.windowBytes();
+        current.recordStatus(nodeId, status);
         if (status.savedNumber() > current.getSavedNumber()) {
             current.discardThrough(status.savedNumber());
             buffer.acknowledge(current.countBatches(status.savedNumber()), status.sequence());
@@ -241,18 +249,19 @@ public final class EpochSender {
             refusalPollCount = 0;
             refusingIds.clear();
         }
-        if (refused.number() == refusal.number() && refusingIds.add(nodeId) && 2 * refusingIds.size() >= 1) {
+        if (refused.number() == refusal.number() && refusingIds.add(nodeId) && current.blocksMajority(refusingIds)) {
             leaveEpoch();
         }
     }
 
     private void numberBatches(EpochDelivery current) {
-        while (current.getUnsavedBytes() < windowBytes) {
+        while (current.canSendItem()) {
             byte[] batch = buffer.pollUnsent();
             if (batch == null) {
                 return;
             }
             current.addItem(Item.BATCH, batch);
+            current.sendItems();
         }
     }
 

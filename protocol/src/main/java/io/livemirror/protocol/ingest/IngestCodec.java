@@ -29,7 +29,7 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
     private static final byte DIRECTORY = 3;
     private static final byte KEEP_ALIVE = 4;
     private static final byte FAILURE = 6;
- private static final byte CHALLENGE = 7;
+    private static final byte CHALLENGE = 7;
 
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final int MAX_REQUEST_BYTES = 16 << 10;
@@ -64,7 +64,8 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             case Frame _ -> FRAME;
             case Directory _ -> DIRECTORY;
             case KeepAlive _ -> KEEP_ALIVE;
-            case Failure _ -> FAILURE; case IngestMessage.Challenge _ -> CHALLENGE;
+            case Failure _ -> FAILURE;
+            case IngestMessage.Challenge _ -> CHALLENGE;
         };
         int payloadIndex = output.writeByte(type).writeInt(0).writerIndex();
         if (message instanceof Frame frame) {
@@ -88,7 +89,8 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             case FRAME -> Frame.class;
             case DIRECTORY -> Directory.class;
             case KEEP_ALIVE -> KeepAlive.class;
-            case FAILURE -> Failure.class; case CHALLENGE -> IngestMessage.Challenge.class;
+            case FAILURE -> Failure.class;
+            case CHALLENGE -> IngestMessage.Challenge.class;
             default -> null;
         };
         if (messageClass == null || length < 0 || length > maxPayloadBytes) {

@@ -9,6 +9,9 @@ public interface SenderNetwork {
 
     List<Integer> getNodeIds();
 
+    /** Returns whether few bytes are queued for the node. A connection accepts many more, which covers a short stall. */
+    boolean isWritable(int nodeId);
+
     /** Returns false if the node is not connected, or has too many bytes queued. Messages of one connection stay in order. */
     boolean trySend(int nodeId, Envelope envelope);
 }

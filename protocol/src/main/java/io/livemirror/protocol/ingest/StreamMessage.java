@@ -65,10 +65,13 @@ public sealed interface StreamMessage {
     }
 
     /** Asks for a {@link Status}. The sender has sent this member items up to {@code sentNumber}, after {@code rewindCount} rewinds. */
-    record Poll(long epochId, long sentNumber, int rewindCount) implements StreamMessage {}
+    record Poll(long epochId, long sentNumber, int rewindCount, long sentMicros) implements StreamMessage {
+        /** The {@code sentNumber} for a member to which the sender sends no items at present. */
+        public static final long NOT_SENDING = -1;
+    }
 
-    /** Reports that the epoch is open, and the progress after {@code savedNumber} items, unless that is 0. */
-    record Status(long epochId, long savedNumber, long sequence, long watermarkMicros, int windowBytes)
+    /** Reports that the epoch is open, and the progress after {@code savedNumber} items, unless that is 0. {@code pollMicros} is the time of the answered {@link Poll}, or 0. */
+    record Status(long epochId, long savedNumber, long sequence, long watermarkMicros, int windowBytes, long pollMicros)
             implements StreamMessage {}
 
     /** Answers a {@link Poll}: the member lacks the item with {@code number}. */
@@ -81,8 +84,8 @@ public sealed interface StreamMessage {
     record Refused(long epochId, long number, boolean isTemporary, IngestMessage.Failure failure)
             implements StreamMessage {}
 
-    /** Tells the sender to leave an epoch. It counts only if the member's {@code term} is at least the epoch's. */
-    record Ended(long epochId, long term) implements StreamMessage {}
+    /** Reports that a member appends nothing more in an epoch, or that the leader asks for its end. It counts only if the member's {@code term} is at least the epoch's. */
+    record Ended(long epochId, long term, boolean isFromLeader) implements StreamMessage {}
 
     /** Ends the sender. A node whose {@code catalogVersion} predates the sender's right to ingest is ignored. */
     record Rejected(long catalogVersion, IngestMessage.Failure failure) implements StreamMessage {}

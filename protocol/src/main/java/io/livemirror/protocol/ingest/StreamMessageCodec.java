@@ -65,14 +65,16 @@ final class StreamMessageCodec {
                 output.writeByte(POLL)
                         .writeLong(poll.epochId())
                         .writeLong(poll.sentNumber())
-                        .writeInt(poll.rewindCount());
+                        .writeInt(poll.rewindCount())
+                        .writeLong(poll.sentMicros());
             case StreamMessage.Status status ->
                 output.writeByte(STATUS)
                         .writeLong(status.epochId())
                         .writeLong(status.savedNumber())
                         .writeLong(status.sequence())
                         .writeLong(status.watermarkMicros())
-                        .writeInt(status.windowBytes());
+                        .writeInt(status.windowBytes())
+                        .writeLong(status.pollMicros());
             case StreamMessage.Missing missing ->
                 output.writeByte(MISSING)
                         .writeLong(missing.epochId())
@@ -90,7 +92,10 @@ final class StreamMessageCodec {
                 writeFailure(output, refused.failure());
             }
             case StreamMessage.Ended ended ->
-                output.writeByte(ENDED).writeLong(ended.epochId()).writeLong(ended.term());
+                output.writeByte(ENDED)
+                        .writeLong(ended.epochId())
+                        .writeLong(ended.term())
+                        .writeBoolean(ended.isFromLeader());
             case StreamMessage.Rejected rejected -> {
                 output.writeByte(REJECTED).writeLong(rejected.catalogVersion());
                 writeFailure(output, rejected.failure());
@@ -121,15 +126,20 @@ final class StreamMessageCodec {
             case ITEM ->
                 new StreamMessage.Item(
                         input.readLong(), input.readLong(), input.readLong(), input.readByte(), readBytes(input));
-            case POLL -> new StreamMessage.Poll(input.readLong(), input.readLong(), input.readInt());
+            case POLL -> new StreamMessage.Poll(input.readLong(), input.readLong(), input.readInt(), input.readLong());
             case STATUS ->
                 new StreamMessage.Status(
-                        input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readInt());
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readInt(),
+                        input.readLong());
             case MISSING -> new StreamMessage.Missing(input.readLong(), input.readLong(), input.readInt());
             case CONTROL -> new StreamMessage.Control(input.readLong(), input.readLong(), readBytes(input));
             case REFUSED ->
                 new StreamMessage.Refused(input.readLong(), input.readLong(), input.readBoolean(), readFailure(input));
-            case ENDED -> new StreamMessage.Ended(input.readLong(), input.readLong());
+            case ENDED -> new StreamMessage.Ended(input.readLong(), input.readLong(), input.readBoolean());
             case REJECTED -> new StreamMessage.Rejected(input.readLong(), readFailure(input));
 
             default ->

@@ -47,7 +47,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private @Nullable SessionLink link;
     private Map<Integer, NodeDefinition> announcedNodes = Map.of();
     private @Nullable Login login;
-private int roleId;
+    private int roleId;
     private boolean hasRequest;
     private volatile boolean isEnded;
 
@@ -72,7 +72,10 @@ private int roleId;
         }
         if (message instanceof IngestMessage.Frame frame && link != null) {
             frame.envelopes().removeIf(this::rejectIfUnauthorized);
-            host.receiveFrame(link, frame); } else if (message instanceof IngestMessage.Challenge(String user, String scramMessage) && login == null && !hasRequest) {
+            host.receiveFrame(link, frame);
+        } else if (message instanceof IngestMessage.Challenge(String user, String scramMessage)
+                && login == null
+                && !hasRequest) {
             login = new Login(user, authenticator.startExchange(user, scramMessage));
             var _ = socket.writeAndFlush(new IngestMessage.Challenge(user, login.exchange.getServerFirstMessage()));
         } else if (message instanceof Request request && !hasRequest) {

@@ -3,6 +3,7 @@ package io.livemirror.server.ingest;
 import io.livemirror.cluster.source.SenderLink;
 import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.ingest.StreamMessage;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +13,13 @@ final class SessionLink implements SenderLink {
     /** Messages to a process that reads nothing are dropped above this queue size. It polls for what it has missed. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+    /** Nothing but the sender's window waits for a status, so statuses share fewer packets. */
+    private static final long STATUS_INTERVAL_NANOS = 4_000_000;
+
     private final Channel socket;
     private List<Envelope> envelopes = new ArrayList<>();
+
+    private long dueNanos = System.nanoTime();
 
     SessionLink(Channel socket) {
         this.socket = socket;
@@ -29,15 +35,22 @@ final class SessionLink implements SenderLink {
     public void sendMessage(Envelope envelope) {
         if (isOpen()) {
             envelopes.add(envelope);
+            dueNanos -= envelope.message() instanceof StreamMessage.Status ? 0 : STATUS_INTERVAL_NANOS;
         }
     }
 
     @Override
-    public void flushMessages() {
+    public long flushMessages() {
         if (!envelopes.isEmpty()) {
+            long nowNanos = System.nanoTime();
+            if (dueNanos - nowNanos > 0) {
+                return dueNanos - nowNanos;
+            }
+            dueNanos = nowNanos + STATUS_INTERVAL_NANOS;
             writeFrame(socket, envelopes);
             envelopes = new ArrayList<>();
         }
+        return Long.MAX_VALUE;
     }
 
     @Override

@@ -11,13 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens, closes and seals the epochs of one source while this member leads it. For the log thread. */
 final class EpochController {
-    /** An epoch is sealed if the leader waits for the sender's next item for this long, or for a certain item for the maximum. */
-    private static final long STALL_TIMEOUT_MICROS = 250_000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(EpochController.class);
 
-    private static final long MAX_WAIT_MICROS = 5_000_000;
+    /** While the leader waits for an item, it seals the epoch after this long without any message of the sender. */
+    private static final long SILENCE_TIMEOUT_MICROS = 750_000;
+
+    /** It also does after this long without an appended item, as when the log is full and the item is a checkpoint. */
+    private static final long STALL_TIMEOUT_MICROS = 2_000_000;
+
+    private static final long MAX_WAIT_MICROS = 10_000_000;
 
     /** How long a sender without a connection or an epoch can return to its incomplete transaction. */
     private static final long RESUME_TIMEOUT_MICROS = 1_000_000;
@@ -35,6 +42,11 @@ final class EpochController {
     private long progressMicros;
     private long progressItemCount;
     private boolean hasRequestedClose;
+    private boolean hasSentOpened;
+    private boolean hasControlInTransaction;
+    private boolean mustAbandon;
+    private long unblockedMicros;
+    private long blockedBatchCount = Long.MIN_VALUE;
 
     EpochController(RaftGroup group, LogTail tail, IngestEnvironment environment, Map<Long, RemoteStream> streams) {
         this.group = group;
@@ -51,6 +63,7 @@ final class EpochController {
         group.drainBarrierRequests(
                 listener -> control.submitEntry(new SourceEntry.Barrier(), LogEntry.NO_BYTES, listener));
         RemoteStream candidate = answerRequests();
+        mustAbandon = isTransactionBlocked();
         if (group.isDelegated()) {
             superviseSender(candidate, local != null);
         } else if (group.canAppend()) {
@@ -69,6 +82,23 @@ final class EpochController {
                 openEpoch(candidate);
             }
         }
+    }
+
+    /**
+     * Replay stops before an incomplete transaction, and so before the later entry that assigns the uploader. If the transaction
+     * waits for a full log, only abandoning it allows the checkpoint that frees the log. The sender then sends it again.
+     */
+    private boolean isTransactionBlocked() {
+        hasControlInTransaction =
+                tail.getState().insideTransaction() && (hasControlInTransaction || control.hasRequests());
+        long nowMicros = environment.clock().getMicros();
+        if (!hasControlInTransaction
+                || (!mustAbandon && !group.hasBackpressure())
+                || getEpoch().batchCount() != blockedBatchCount) {
+            unblockedMicros = nowMicros;
+            blockedBatchCount = getEpoch().batchCount();
+        }
+        return nowMicros - unblockedMicros > STALL_TIMEOUT_MICROS;
     }
 
     /** Answers the requests that need no new epoch, and returns the sender that should get the next one, or null. */
@@ -98,6 +128,7 @@ final class EpochController {
                     stream.request = null;
                     stream.selectEpoch(opened.epochId());
                     stream.sendMessage(opened);
+                    hasSentOpened = true;
                 }
             } else if (request.generation() > candidateGeneration) {
                 candidate = stream;
@@ -114,7 +145,13 @@ final class EpochController {
         Epoch epoch = getEpoch();
         RemoteStream sender = streams.get(epoch.open().senderId());
         boolean needsClose = candidate != null || hasLocalCandidate || group.hasPendingMembershipChange();
+        if (needsClose && !hasSentOpened) {
+            // Nobody knows the epoch's id, so no member can have an item of it.
+            tail.appendEntry(new SourceEntry.Close(), LogEntry.NO_BYTES);
+            return;
+        }
         if (sender == null
+                || mustAbandon
                 || (!sender.isConnected() && (needsClose || nowMicros - sender.contactMicros > RESUME_TIMEOUT_MICROS))
                 || (needsClose && sender.isRefusedAfter(epoch))) {
             group.sealTerm();
@@ -122,7 +159,7 @@ final class EpochController {
         }
         control.sendEntries(sender, sender.hasPoll());
         if (needsClose && (!hasRequestedClose || sender.hasPoll())) {
-            sender.sendMessage(new StreamMessage.Ended(epoch.open().epochId(), group.getTerm()));
+            sender.sendMessage(new StreamMessage.Ended(epoch.open().epochId(), group.getTerm(), true));
         }
         hasRequestedClose = needsClose;
         if (!needsClose && !control.hasRequests()) {
@@ -132,7 +169,12 @@ final class EpochController {
             progressMicros = nowMicros;
         } else if (epoch.itemCount() != progressItemCount && nowMicros - waitStartMicros < MAX_WAIT_MICROS) {
             progressMicros = nowMicros;
-        } else if (nowMicros - progressMicros > STALL_TIMEOUT_MICROS) {
+        } else if (nowMicros - progressMicros > STALL_TIMEOUT_MICROS
+                || nowMicros - Math.max(progressMicros, sender.contactMicros) > SILENCE_TIMEOUT_MICROS) {
+            LOGGER.info(
+                    "Sealing the epoch of sourceId={}: no item was appended for {} ms",
+                    group.getGroupId(),
+                    (nowMicros - progressMicros) / 1_000);
             group.sealTerm();
         }
         progressItemCount = epoch.itemCount();
@@ -142,7 +184,8 @@ final class EpochController {
         if (!getEpoch().closed()) {
             tail.appendEntry(new SourceEntry.Close(), LogEntry.NO_BYTES);
         }
-        if (getEpoch().open().senderId() == 0
+        if (mustAbandon
+                || getEpoch().open().senderId() == 0
                 || environment.clock().getMicros() - lastOpenMicros > RESUME_TIMEOUT_MICROS) {
             abandonTransaction();
         }
@@ -159,6 +202,7 @@ final class EpochController {
         openIndex = group.getLog().getLastIndex();
         waitStartMicros = 0;
         hasRequestedClose = false;
+        hasSentOpened = false;
         SourceProgress progress = tail.getState().progress();
         List<Integer> memberIds = group.getLog().getVoterIds().stream()
                 .sorted(Comparator.comparing(nodeId -> nodeId != group.getLeaderId()))

@@ -140,6 +140,9 @@ public final class IngestCoordinator {
         for (RemoteStream stream = findCurrentStream(); stream != null; stream = findCurrentStream()) {
             RemoteStream.QueuedItem next = stream.findNextItem(tail.getState().epoch());
             if (next == null) {
+                if (!stream.expectsNextItem()) {
+                    group.requestRelays();
+                }
                 break;
             }
             if (!tryAppendItem(stream, next.item(), next.batch())) {
@@ -156,6 +159,7 @@ public final class IngestCoordinator {
             boolean isAppended = appender.tryAppend(batch);
             if (!isAppended && appender.hasRefused(batch)) {
                 stream.refuseItem(item, Objects.requireNonNull(batch.error), batch.isErrorTemporary);
+                group.requestRelays();
                 recordError(batch.isErrorTemporary ? null : batch.error);
             }
             return isAppended;

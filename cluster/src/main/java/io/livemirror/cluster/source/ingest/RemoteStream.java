@@ -19,6 +19,8 @@ final class RemoteStream {
     /** Decoded batches are several times larger, so they are kept only while the queue is this short. */
     static final long MAX_DECODED_QUEUE_BYTES = 128 << 10;
 
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
+
     final long senderId;
     StreamMessage.@Nullable OpenRequest request;
     long contactMicros;
@@ -32,6 +34,8 @@ final class RemoteStream {
     private long reportedNumber;
     private long refusedNumber;
     private boolean hasReportedEnd;
+    private boolean hasGap;
+    private boolean isLeftOut;
 
     record QueuedItem(StreamMessage.Item item, @Nullable IncomingBatch batch) {}
 
@@ -42,11 +46,17 @@ final class RemoteStream {
     }
 
     /** Returns what a sender may have unsaved: one of the group's windows in replication, and one in replay. */
- static int computeWindowBytes(RaftGroup group) {
- return 2 * group.getWindowBytes(); }
+    static int computeWindowBytes(RaftGroup group) {
+        return Math.min(2 * group.getWindowBytes(), MAX_WINDOW_BYTES);
+    }
 
- boolean isConnected() {
+    boolean isConnected() {
         return link.isOpen();
+    }
+
+    /** Returns whether the item that {@link #findNextItem} has not found is on its way. */
+    boolean expectsNextItem() {
+        return !hasGap && !isLeftOut && isConnected();
     }
 
     boolean hasPoll() {
@@ -64,14 +74,17 @@ final class RemoteStream {
 
     void receiveMessage(IncomingMessage incoming, int windowBytes) {
         link = incoming.link;
+        request = null;
         switch (incoming.envelope.message()) {
             case StreamMessage.OpenRequest received -> request = received;
             case StreamMessage.Poll received -> {
                 selectEpoch(received.epochId());
                 poll = received;
+                isLeftOut = received.sentNumber() == StreamMessage.Poll.NOT_SENDING;
             }
             case StreamMessage.Item item -> {
                 selectEpoch(item.epochId());
+                isLeftOut = false;
                 addItem(new QueuedItem(item, incoming.batch), windowBytes);
             }
             default -> {}
@@ -81,12 +94,14 @@ final class RemoteStream {
     /** Returns the item that follows {@code epoch}, or null, and discards the earlier ones. */
     @Nullable
     QueuedItem findNextItem(Epoch epoch) {
+        hasGap = true;
         if (epoch.open().epochId() != epochId) {
             return null;
         }
         while (!items.isEmpty() && items.firstKey() <= epoch.itemCount()) {
-            removeFirstItem();
+            removeItem(items.firstKey());
         }
+        hasGap = !items.isEmpty() && items.firstKey() > epoch.itemCount() + 1;
         return items.get(epoch.itemCount() + 1);
     }
 
@@ -113,7 +128,12 @@ final class RemoteStream {
             reportedNumber = savedNumber;
             SourceProgress progress = saved.progress();
             sendMessage(new StreamMessage.Status(
-                    epochId, savedNumber, progress.sequence(), progress.watermarkMicros(), computeWindowBytes(group)));
+                    epochId,
+                    savedNumber,
+                    progress.sequence(),
+                    progress.watermarkMicros(),
+                    computeWindowBytes(group),
+                    poll == null ? 0 : poll.sentMicros()));
         }
         if (isOpen && poll != null) {
             long missingNumber = epoch.itemCount() + 1;
@@ -125,7 +145,7 @@ final class RemoteStream {
             }
         } else if (!isOpen && epochId != 0 && (isKnown || group.isLeader()) && (poll != null || !hasReportedEnd)) {
             hasReportedEnd = true;
-            sendMessage(new StreamMessage.Ended(epochId, group.getTerm()));
+            sendMessage(new StreamMessage.Ended(epochId, group.getTerm(), group.isLeader()));
         }
         poll = null;
     }
@@ -141,25 +161,23 @@ final class RemoteStream {
         }
     }
 
-    /**
-     * A sender has about one window unsaved, so the items before that are saved, and the other members have them. The first item stays, so that the log can always advance.
-     */
+    /** A full queue drops the newest item, which the sender repeats, or after a gap the oldest, which the other members have. */
     private void addItem(QueuedItem queued, int windowBytes) {
-        if (items.containsKey(queued.item().number())) {
+        if (items.containsKey(queued.item().number()) || (queuedBytes > windowBytes && !hasGap)) {
             return;
         }
-        while (items.size() > 1 && queuedBytes > windowBytes) {
-            queuedBytes -= Objects.requireNonNull(items.remove(items.higherKey(items.firstKey())))
-                    .item()
-                    .computeSize();
+        hasGap &= items.isEmpty() || queued.item().number() > items.firstKey();
+        while (queuedBytes > windowBytes) {
+            removeItem(hasGap ? items.firstKey() : items.lastKey());
         }
         if (queued.batch() != null && queuedBytes > MAX_DECODED_QUEUE_BYTES) {
- queued.batch().discardDecoded(); }
+            queued.batch().discardDecoded();
+        }
         items.put(queued.item().number(), queued);
         queuedBytes += queued.item().computeSize();
     }
 
-    private void removeFirstItem() {
-        queuedBytes -= items.pollFirstEntry().getValue().item().computeSize();
+    private void removeItem(long number) {
+        queuedBytes -= Objects.requireNonNull(items.remove(number)).item().computeSize();
     }
 }

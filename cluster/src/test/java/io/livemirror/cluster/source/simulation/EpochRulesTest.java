@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.core.error.SqlState;
@@ -11,12 +12,14 @@ import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.protocol.ingest.StreamMessage;
 import io.livemirror.protocol.ingest.StreamMessage.Item;
+import io.livemirror.protocol.transport.Channel;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,7 +100,7 @@ class EpochRulesTest {
     void definitionsAreLoggedAlthoughTheSenderIsSilent() {
         client.isPaused = true;
         cluster.addColumn();
-        scheduler.runFor(Scheduler.SECOND / 2);
+        scheduler.runFor(Scheduler.SECOND);
         assertThat(cluster.logChecker.getCommittedCatalogVersion(sourceId))
                 .isEqualTo(cluster.getCatalog().version());
     }
@@ -132,7 +135,8 @@ class EpochRulesTest {
     @Test
     void senderCanNeitherChangeNorRepeatAControlEntry() {
         List<Item> tokens = new ArrayList<>();
-        client.sendFilter = (_, message) -> !(message instanceof Item item && item.numberedMicros() > 0 && tokens.add(item));
+        client.sendFilter =
+                (_, message) -> !(message instanceof Item item && item.numberedMicros() > 0 && tokens.add(item));
         cluster.addColumn();
         cluster.waitUntil("the sender numbers the definitions", () -> !tokens.isEmpty());
         Item token = tokens.getFirst();
@@ -167,6 +171,186 @@ class EpochRulesTest {
         sendTransaction(builder, 2, 2);
         assertThat(readKeys(1, 2)).containsExactly(1L, 2L);
         assertThat(client.epochCount).isOne();
+    }
+
+    @Test
+    void sealedMembersAcknowledgeNothingMore() {
+        // Node 2 and the sender hear nothing of the seal.
+        isolateNode(2);
+        client.isPaused = true;
+        getGroup(1).sealTerm();
+        scheduler.runFor(110 * Scheduler.MILLISECOND);
+        long commitIndex = getGroup(2).getCommitIndex();
+        Item item = createHeartbeatItem();
+        List.of(1, 2, 3).forEach(nodeId -> client.injectMessage(nodeId, item));
+        scheduler.runFor(50 * Scheduler.MILLISECOND);
+        assertThat(getState(2).progress().watermarkMicros()).isOne();
+        assertThat(getGroup(2).getCommitIndex()).isEqualTo(commitIndex);
+        assertThat(List.of(1, 3)).allMatch(nodeId -> getState(nodeId).progress().watermarkMicros() < 1);
+    }
+
+    @Test
+    void memberThatHasVotedAppendsNothingWhileTheElectionLasts() {
+        client.isPaused = true;
+        cluster.network.block(2, 1);
+        cluster.network.block(3, 1);
+        getGroup(1).sealTerm();
+        scheduler.runFor(110 * Scheduler.MILLISECOND);
+        assertThat(getState(2).epoch().closed()).isFalse();
+        Item item = createHeartbeatItem();
+        List.of(2, 3).forEach(nodeId -> client.injectMessage(nodeId, item));
+        scheduler.runFor(50 * Scheduler.MILLISECOND);
+        assertThat(getState(2).progress().watermarkMicros()).isLessThan(1);
+    }
+
+    @Test
+    void nextLeaderKeepsWhatTheOtherTwoMembersHaveSaved() {
+        isolateNode(2);
+        client.blockedNodeIds.add(2);
+        sendTransaction(builder, 1, 1);
+        cluster.waitUntil("the transaction is saved", () -> client.savedSequence == 1);
+        client.kill(false);
+        cluster.getNode(1).cutPower();
+        cluster.network.heal();
+        assertThat(readKeys(2, 1)).containsExactly(1L);
+    }
+
+    @Test
+    void restartedMemberCountsOnlyOnceItHasEveryItemThatWasNumbered() {
+        // Node 2 syncs an item, loses it, and would let the leader close the epoch without it while node 3 syncs it
+        // late.
+        isolateNode(2);
+        client.sendFilter = (nodeId, message) -> nodeId == 2 || !(message instanceof Item);
+        sendTransaction(builder, 1, 1);
+        scheduler.runFor(10 * Scheduler.MILLISECOND);
+        client.sendFilter = (_, message) -> !(message instanceof Item);
+        long term = getGroup(1).getTerm();
+        cluster.getNode(2).kill();
+        cluster.getNode(2).wipeDisk();
+        cluster.getNode(2).start();
+        cluster.network.heal();
+        cluster.waitUntil("node 2 is confirmed", () -> getGroup(2).isConfirmed());
+        assertThat(getGroup(2).getTerm()).isGreaterThan(term);
+    }
+
+    @Test
+    void restartedMembersSaveNothingBeforeTheyAreConfirmed() {
+        cluster.getNode(1).process.pause();
+        cluster.getNode(3).kill();
+        cluster.getNode(3).start();
+        sendTransaction(builder, 1, 1);
+        scheduler.runFor(250 * Scheduler.MILLISECOND);
+        for (int nodeId : List.of(2, 3)) {
+            assertThat(getState(nodeId).progress().sequence()).isOne();
+            assertThat(getGroup(nodeId).getCommitIndex())
+                    .isLessThan(getGroup(nodeId).getLog().getLastIndex());
+        }
+    }
+
+    @Test
+    void refusalByTwoMembersIsNotFinalIfTheThirdHasAcceptedTheBatch() {
+        cluster.getNode(1).wallOffsetMicros = 2_000_000;
+        long futureMicros = scheduler.getWallMicros() + 6_000_000;
+        builder.heartbeat(futureMicros);
+        scheduler.runFor(2 * Scheduler.SECOND);
+        assertThat(client.error).isNull();
+        assertThat(client.watermarkMicros).isEqualTo(futureMicros);
+    }
+
+    @Test
+    void votersChangeOnlyBetweenEpochs() {
+        cluster.moveSource(sourceId, List.of(1, 2));
+        cluster.waitUntil(
+                "the sender has an epoch of two members",
+                () -> client.opened.memberIds().size() == 2);
+        sendTransaction(builder, 1, 1);
+        assertThat(readKeys(2, 1)).containsExactly(1L);
+    }
+
+    @Test
+    void noticeOfAnEarlierEpochDoesNotCount() {
+        isolateNode(2);
+        client.sendFilter = (nodeId, message) -> nodeId == 2 || !(message instanceof Item);
+        LongStream.rangeClosed(1, 20).forEach(builder::heartbeat);
+        client.sendFilter = (nodeId, message) -> nodeId != 2 && !(message instanceof Item);
+        getGroup(1).sealTerm();
+        cluster.waitUntil("the next epoch opens", () -> client.epochCount == 2);
+
+        // Node 2 reports its 20 entries of the old epoch, and only node 1 can sync those of the new one.
+        cluster.network.heal();
+        cluster.network.block(1, 2);
+        isolateNode(3);
+        client.sendFilter = (nodeId, _) -> nodeId == 1;
+        scheduler.runFor(300 * Scheduler.MILLISECOND);
+        assertThat(getState(1).progress().watermarkMicros()).isEqualTo(20);
+        assertThat(client.watermarkMicros).isNegative();
+    }
+
+    @Test
+    void restartedReplicaServesNothingOlderThanWhatWasSavedWithoutTheLeader() {
+        cluster.getNode(1).maximumWriteNanos = 1_000 * Scheduler.SECOND;
+        sendTransaction(builder, 1, 1);
+        cluster.network.block(2, 1);
+        cluster.waitUntil("the transaction is saved", () -> client.savedSequence == 1);
+        cluster.getNode(2).kill();
+        cluster.getNode(2).start();
+        cluster.network.heal();
+        cluster.network.block(3, 2);
+        for (int stepCount = 0; stepCount < 40_000 && !getGroup(2).isCaughtUp(); stepCount++) {
+            scheduler.runFor(Scheduler.MILLISECOND / 100);
+        }
+        assertThat(SourceSnapshot.computeState(getGroup(2).getLog(), getGroup(2).getCommitIndex())
+                        .progress()
+                        .sequence())
+                .isOne();
+        assertThat(readKeys(2, 1)).containsExactly(1L);
+    }
+
+    @Test
+    void memberWithAnOlderCatalogThanItsLogAcceptsNoOutdatedBatch() {
+        cluster.prices.changeDefinition();
+        Catalog outdated = cluster.getCatalog();
+        scheduler.runFor(Scheduler.SECOND);
+        cluster.network.blockedChannel = Channel.CATALOG;
+        cluster.getNode(2).objectStore.isUnreachable = true;
+        cluster.prices.changeDefinition();
+        scheduler.runFor(Scheduler.SECOND);
+        builder.beginTransaction(1, 1);
+        cluster.prices.insertRoundedRow(builder, outdated, 1);
+        builder.commit();
+        builder.heartbeat(1);
+        cluster.waitUntil("the sender fails", () -> client.error != null);
+        assertThat(client.error).hasMessageContaining("rounded to numeric(5,1)");
+    }
+
+    @Test
+    void transactionThatWaitsForAFullLogDoesNotPreventTheNextLeadersCheckpoint() {
+        sendTransaction(builder, 1, 1);
+        builder.beginTransaction(2, 2);
+        builder.insert(cluster.createRow(2, 0));
+        builder.flush();
+        scheduler.runFor(20 * Scheduler.MILLISECOND);
+        long snapshotIndex = getGroup(2).getLog().getSnapshot().index();
+        cluster.nodes.forEach(node -> node.process
+                .sourceNode
+                .getLog()
+                .setDiskSpaceCheck(() -> getGroup(2).getLog().getSnapshot().index() > snapshotIndex));
+        cluster.getNode(1).kill();
+        builder.commit();
+        builder.heartbeat(2);
+        assertThat(readKeys(2, 2)).containsExactly(1L, 2L);
+    }
+
+    private void isolateNode(int nodeId) {
+        cluster.nodes.forEach(other -> cluster.network.partition(nodeId, other.id));
+    }
+
+    /** Returns the next item, with a heartbeat at timestamp 1. */
+    private Item createHeartbeatItem() {
+        List<byte[]> batches = new ArrayList<>();
+        new ChangeBatchBuilder(0, (_, batch) -> batches.add(batch)).heartbeat(1);
+        return new Item(
+                client.opened.epochId(), getState(2).epoch().itemCount() + 1, 0, Item.BATCH, batches.getFirst());
     }
 
     private SimulatedClient openClient() {

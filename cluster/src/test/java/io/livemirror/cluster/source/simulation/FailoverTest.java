@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.TargetMembership;
+import io.livemirror.protocol.ingest.StreamMessage;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -42,7 +43,7 @@ class FailoverTest {
         for (int killCount = 0; killCount < 20; killCount++) {
             leader.kill();
 
-            assertThat(measureMaximumLagMillis()).isLessThan(300);
+            assertThat(measureMaximumLagMillis()).isLessThan(50);
             assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
             leader.start();
             cluster.waitUntil("the preferred leader returns", cluster::isSettled);
@@ -53,18 +54,47 @@ class FailoverTest {
     @Test
     void pausedLeaderIsReplacedAndLeadsAgainLater() {
         leader.process.pause();
-        assertThat(measureMaximumLagMillis()).isBetween(350L, 500L);
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
 
         leader.process.resume();
         cluster.checkConvergence();
     }
 
     @Test
-    void isolatedLeaderRedirectsItsSender() {
+    void isolatedLeaderIsReplacedWithoutAGap() {
         cluster.network.partition(1, 2);
         cluster.network.partition(1, 3);
 
-        assertThat(measureMaximumLagMillis()).isBetween(350L, 500L);
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
+    }
+
+    @Test
+    void repeatedStallsOfAServingReplicaAddNoLag() {
+        for (int stallCount = 0; stallCount < 6; stallCount++) {
+            SimulatedProcess process = (stallCount % 2 == 0 ? leader : servingFollower).process;
+            process.pause();
+            scheduler.schedule(200 * Scheduler.MILLISECOND, process::resume);
+            assertThat(measureMaximumLagMillis()).isLessThan(50);
+        }
+        assertThat(sender.client.epochCount).isOne();
+    }
+
+    @Test
+    void memberThatTheSenderCannotReachGetsRelays() {
+        sender.client.sendFilter = (nodeId, message) -> nodeId != leader.id || !(message instanceof StreamMessage.Item);
+        servingFollower.kill();
+        scheduler.runFor(Scheduler.SECOND);
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
+    }
+
+    @Test
+    void senderWithoutBandwidthForThreeCopiesRelaysAndStillHidesAStall() {
+        sender.client.itemNanos = 3 * Scheduler.MILLISECOND / 2;
+        scheduler.runFor(45 * Scheduler.SECOND);
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
+        leader.process.pause();
+        scheduler.schedule(200 * Scheduler.MILLISECOND, leader.process::resume);
+        assertThat(measureMaximumLagMillis()).isLessThan(100);
     }
 
     @Test
@@ -244,12 +274,16 @@ class FailoverTest {
 
     @Test
     void diskCanBeLostAsSoonAsANewSourceIsReady() {
+        // At a higher rate, the slow member would get a new snapshot before it has synced the previous one.
+        sender.stop();
+        cluster.sendIntervalNanos = 100 * Scheduler.MILLISECOND;
         logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
         SimulatedSender created = cluster.addSender();
         cluster.moveSource(created.sourceId, List.of(1, 2, 3));
         cluster.waitUntil("all nodes are ready", () -> created.savedSequence > 0 && cluster.isRecovered());
         cluster.nodes.forEach(SimulatedNode::cutPower);
         logFollower.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+        sender.reconnect();
         servingFollower.wipeDisk();
         cluster.nodes.forEach(SimulatedNode::start);
         cluster.checkConvergence();

@@ -50,6 +50,7 @@ final class FaultInjector {
                 this::idleSource,
                 this::addSource,
                 this::pauseSender,
+                this::limitSenderBandwidth,
                 this::blockSender,
                 _ -> cluster.prices.changeDefinition(),
                 _ -> cluster.addColumn());
@@ -244,14 +245,22 @@ final class FaultInjector {
             diskLossAllowed = false;
             failObjectStoreOnNode(node);
             gateways.addSource();
- }
-}
+        }
+    }
 
     private void pauseSender(SimulatedNode unused) {
         SimulatedClient client = scheduler.drawElement(cluster.senders).client;
         if (client != null) {
             client.isPaused = true;
             scheduleRepair(() -> client.isPaused = false);
+        }
+    }
+
+    private void limitSenderBandwidth(SimulatedNode unused) {
+        SimulatedClient client = scheduler.drawElement(cluster.senders).client;
+        if (client != null) {
+            client.itemNanos = 20 * Scheduler.MILLISECOND;
+            scheduleRepair(() -> client.itemNanos = 0);
         }
     }
 

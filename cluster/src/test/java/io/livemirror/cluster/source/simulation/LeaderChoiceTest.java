@@ -33,24 +33,6 @@ class LeaderChoiceTest {
     }
 
     @Test
-    void slowLeaderGivesUpItsSourcesUntilItIsFastAgain() {
-        preferred.maximumWriteNanos = SLOW_WRITE_NANOS;
-        scheduler.runFor(8 * Scheduler.SECOND);
-        assertThat(countPreferredLeaderships()).isZero();
-        int leadershipCount = cluster.logChecker.countLeaderships();
-        scheduler.runFor(45 * Scheduler.SECOND);
-        assertThat(cluster.logChecker.countLeaderships()).isEqualTo(leadershipCount);
-        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
-        cluster.checkConvergence();
-    }
-
-    @Test
-    void nodeThatIsSlowOnlyWhileItLeadsWaitsLongerEachTime() {
-        assertThat(measureDemotionSeconds()).isBetween(28L, 32L);
-        assertThat(measureDemotionSeconds()).isBetween(58L, 62L);
-    }
-
-    @Test
     void briefOrCommonSlownessMovesNothing() {
         int leadershipCount = cluster.logChecker.countLeaderships();
         preferred.maximumWriteNanos = 300 * Scheduler.MILLISECOND;
@@ -86,6 +68,8 @@ class LeaderChoiceTest {
         cluster.getNode(2).kill();
         cluster.getNode(2).maximumReplayNanos = 200 * Scheduler.MILLISECOND;
         cluster.getNode(2).start();
+        scheduler.runFor(Scheduler.SECOND);
+        cluster.getNode(2).maximumReplayNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
         cluster.waitUntil("the restarted node is ready", cluster.getNode(2)::isReady);
         scheduler.runFor(2 * Scheduler.SECOND);
 
@@ -93,27 +77,6 @@ class LeaderChoiceTest {
         scheduler.runFor(Scheduler.SECOND);
 
         assertThat(cluster.findLeader(sourceId).id).isEqualTo(3);
-    }
-
-    @Test
-    void delayOfAnIdleNodeExpires() {
-        preferred.maximumWriteNanos = SLOW_WRITE_NANOS;
-        cluster.waitUntil("the slow node leads nothing", () -> countPreferredLeaderships() == 0);
-        cluster.senders.forEach(sender -> cluster.finishSource(sender.sourceId));
-        cluster.senders.forEach(SimulatedSender::stop);
-        scheduler.runFor(15 * Scheduler.SECOND);
-        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
-        cluster.waitUntil("the leaderships return", cluster::isSettled);
-    }
-
-    private long measureDemotionSeconds() {
-        scheduler.runFor(6 * Scheduler.SECOND);
-        preferred.maximumWriteNanos = SLOW_WRITE_NANOS;
-        cluster.waitUntil("the slow node leads nothing", () -> countPreferredLeaderships() == 0);
-        preferred.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
-        long startNanos = scheduler.getNowNanos();
-        scheduler.runUntil(() -> countPreferredLeaderships() > 0, 100 * Scheduler.SECOND);
-        return (scheduler.getNowNanos() - startNanos) / Scheduler.SECOND;
     }
 
     private long countPreferredLeaderships() {

@@ -220,10 +220,11 @@ class ObjectRecoveryTest {
 
     private void waitUntilIdle() {
         sender.generates = false;
- // The checker holds some pins for 100 s, and with them objects that no checkpoint references.
- scheduler.runFor(130 * Scheduler.SECOND); }
+        // The checker holds some pins for 100 s, and with them objects that no checkpoint references.
+        scheduler.runFor(130 * Scheduler.SECOND);
+    }
 
- private List<String> listObjects(String suffix) throws IOException {
+    private List<String> listObjects(String suffix) throws IOException {
         return cluster.objectStore.list("sources/" + sender.sourceId + "/").stream()
                 .filter(key -> key.endsWith(suffix))
                 .toList();

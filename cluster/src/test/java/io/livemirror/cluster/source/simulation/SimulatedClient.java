@@ -32,12 +32,18 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     LivemirrorException error;
     boolean isPaused;
 
+    /** The time that an item occupies the process's one network interface. */
+    long itemNanos;
+
+    long sentItemCount;
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final int sourceId;
     private final Map<Integer, Link> links = new TreeMap<>();
     private EpochSender sender;
     private boolean isKilled;
+    private long interfaceFreeNanos;
 
     SimulatedClient(SimulatedCluster cluster, int sourceId) {
         this.cluster = cluster;
@@ -92,6 +98,11 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     @Override
     public List<Integer> getNodeIds() {
         return cluster.nodes.stream().map(node -> node.id).toList();
+    }
+
+    @Override
+    public boolean isWritable(int nodeId) {
+        return interfaceFreeNanos < scheduler.getNowNanos() + 300 * Scheduler.MILLISECOND;
     }
 
     @Override
@@ -155,7 +166,10 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
 
         void sendToNode(Envelope envelope) {
             long offsetMicros = process.sourceNode.getClock().getMicros() - getMicros() - 20;
-            requestNanos = Math.max(requestNanos, scheduler.getNowNanos() + cluster.network.drawDelayNanos());
+            int itemCount = envelope.message() instanceof StreamMessage.Item ? 1 : 0;
+            sentItemCount += itemCount;
+            interfaceFreeNanos = Math.max(interfaceFreeNanos, scheduler.getNowNanos()) + itemCount * itemNanos;
+            requestNanos = Math.max(requestNanos, interfaceFreeNanos + cluster.network.drawDelayNanos());
             scheduler.schedule(requestNanos - scheduler.getNowNanos(), () -> {
                 if (isOpen) {
                     process.runTask(() -> process.sourceNode.receiveFrame(
@@ -176,7 +190,9 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
         }
 
         @Override
-        public void flushMessages() {}
+        public long flushMessages() {
+            return Long.MAX_VALUE;
+        }
 
         @Override
         public boolean isOpen() {

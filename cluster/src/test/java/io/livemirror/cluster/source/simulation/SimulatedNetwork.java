@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 /** Delivers messages between simulated nodes with delay, and optionally with loss, reordering and one-way partitions. */
 final class SimulatedNetwork {
     double lossProbability;
+    Channel blockedChannel;
     double reorderProbability;
     long maximumDelayNanos = Scheduler.MILLISECOND;
 
@@ -99,7 +100,7 @@ final class SimulatedNetwork {
                 controlMessageCounts.merge(nodeId, 1, Integer::sum);
                 controlMessageCounts.merge(receiverId, 1, Integer::sum);
             }
-            if (blockedLinks.contains(link) || scheduler.drawChance(lossProbability)) {
+            if (blockedLinks.contains(link) || channel == blockedChannel || scheduler.drawChance(lossProbability)) {
                 return;
             }
             ByteBuffer message = ByteBuffer.allocate(

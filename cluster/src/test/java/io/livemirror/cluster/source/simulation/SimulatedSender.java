@@ -32,6 +32,9 @@ final class SimulatedSender {
     /** Null until the client has opened. */
     private ChangeBatchBuilder builder;
 
+    /** Some seeds keep a process for long, so that its epochs and its relayed delivery meet the other faults. */
+    private final double restartProbability;
+
     private Catalog definitions;
     private long sequenceAtOpen;
     private long sentSequence;
@@ -45,6 +48,7 @@ final class SimulatedSender {
         this.sourceId = sourceId;
         scheduler = cluster.scheduler;
         history = new SourceHistory(scheduler.random);
+        restartProbability = scheduler.drawChance(0.5) ? 0.01 : 0.001;
         reconnect();
         scheduler.repeat(cluster.sendIntervalNanos, this::generateRecords);
     }
@@ -81,7 +85,7 @@ final class SimulatedSender {
         if (client == null) {
             return;
         }
-        if (injectsFaults && scheduler.drawChance(0.01)) {
+        if (injectsFaults && scheduler.drawChance(restartProbability)) {
             replaceRunningClient();
         }
         if (injectsFaults && scheduler.drawChance(0.02)) {
@@ -176,7 +180,7 @@ final class SimulatedSender {
         while (sentSequence < history.getLastSequence()) {
             SourceHistory.Transaction transaction = history.getTransaction(sentSequence + 1);
             sendHeartbeat(transaction.previousHeartbeatMicros());
-            if (injectsFaults && sentSequence < savedSequence + 20 && scheduler.drawChance(0.01)) {
+            if (injectsFaults && sentSequence < savedSequence + 20 && scheduler.drawChance(restartProbability)) {
                 sendIncompleteTransaction(transaction);
                 return;
             }

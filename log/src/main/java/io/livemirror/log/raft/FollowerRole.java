@@ -3,7 +3,7 @@ package io.livemirror.log.raft;
 import io.livemirror.log.wal.LogEntry;
 
 /** Stores the entries of one leader during one term, and acknowledges them as they become durable. */
-final class Following {
+final class FollowerRole {
     final int leaderId;
 
     private final RaftGroup group;
@@ -14,7 +14,7 @@ final class Following {
     private long acknowledgedIndex;
     private int acknowledgedFlags;
 
-    Following(RaftGroup group, GroupLog log, int leaderId) {
+    FollowerRole(RaftGroup group, GroupLog log, int leaderId) {
         this.group = group;
         this.log = log;
         this.leaderId = leaderId;
@@ -52,8 +52,9 @@ final class Following {
         return true;
     }
 
+    /** A log that ends with an entry of this term matches the term's log, also beyond what the leader has sent. */
     long getVerifiedIndex() {
-        return verifiedIndex;
+        return log.getLastTerm() == log.getTerm() ? log.getLastIndex() : verifiedIndex;
     }
 
     /** Makes the next call of {@link #acknowledge} respond to the latest append, even while the disk is slow. */
@@ -62,7 +63,7 @@ final class Following {
     }
 
     void acknowledge() {
-        long index = Math.min(verifiedIndex, log.getDurableIndex());
+        long index = Math.min(getVerifiedIndex(), log.getDurableIndex());
         int flags = group.computeFlags();
         if (resultDue || index > acknowledgedIndex || flags != acknowledgedFlags) {
             sendResult(sequence, true, index, 0);
