@@ -43,7 +43,7 @@ public final class BlockEncoder {
     }
 
     /** Creates an encoder for a data file. */
-    public BlockEncoder(DataType type, TextCompressor compressor) {
+    public BlockEncoder(DataType type, @Nullable TextCompressor compressor) {
         this(type, MAX_DICTIONARY_SIZE, type.kind() == TypeKind.UUID ? null : compressor);
     }
 

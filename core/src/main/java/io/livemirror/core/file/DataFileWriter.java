@@ -38,7 +38,7 @@ public final class DataFileWriter {
 
     private final OutputStream output;
     private final int rowCount;
-    private final Map<Integer, SymbolTable> symbolsByColumnId;
+    private final @Nullable Map<Integer, SymbolTable> symbolsByColumnId;
     private final List<ByteBuffer> columnEntries = new ArrayList<>();
     private final Map<Integer, Extent> sections = new TreeMap<>();
     private long position;
@@ -48,8 +48,8 @@ public final class DataFileWriter {
         this(output, rowCount, new HashMap<>());
     }
 
-    /** Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. */
-    public DataFileWriter(OutputStream output, int rowCount, Map<Integer, SymbolTable> symbolsByColumnId) {
+    /** Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. If that is null, it compresses nothing. */
+    public DataFileWriter(OutputStream output, int rowCount, @Nullable Map<Integer, SymbolTable> symbolsByColumnId) {
         this.symbolsByColumnId = symbolsByColumnId;
         this.output = new BufferedOutputStream(output, OUTPUT_BUFFER_SIZE);
         this.rowCount = rowCount;
@@ -62,8 +62,9 @@ public final class DataFileWriter {
             throw new IllegalArgumentException("columnId=%d has %d rows, but the file has rowCount=%d"
                     .formatted(columnId, sliceRowCount, rowCount));
         }
-        TextCompressor compressor = new TextCompressor(symbolsByColumnId.get(columnId));
-        BlockEncoder encoder = new BlockEncoder(type, compressor);
+        TextCompressor compressor =
+                new TextCompressor(symbolsByColumnId == null ? null : symbolsByColumnId.get(columnId));
+        BlockEncoder encoder = new BlockEncoder(type, symbolsByColumnId == null ? null : compressor);
         VectorBuffer buffer = new VectorBuffer(type);
         ByteBuffer directory =
                 FileFormat.allocateBuffer(EncodedColumn.countBlocks(rowCount) * FileFormat.DIRECTORY_ENTRY_SIZE);
@@ -92,7 +93,7 @@ public final class DataFileWriter {
                 .putInt(storedType.precision())
                 .putInt(storedType.scale());
         entry.putLong(statistics.minimum()).putLong(statistics.maximum()).put((byte) (statistics.hasNulls() ? 1 : 0));
-        if (compressor.getSymbols() != null) {
+        if (symbolsByColumnId != null && compressor.getSymbols() != null) {
             symbolsByColumnId.put(columnId, compressor.getSymbols());
         }
         writeExtent(serializeDictionary(encoder.getDictionary(), compressor.getUsedSymbols()))

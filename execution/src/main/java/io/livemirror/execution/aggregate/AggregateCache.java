@@ -45,6 +45,11 @@ final class AggregateCache {
     /** This fraction of the memory is for the deleted rows that all queries share. */
     private static final int DELETED_ROW_SHARE_DIVISOR = 3;
 
+    /** A query with more groups in one source uses a {@link SharedPartial}. */
+    private static final int MAX_UNSHARED_GROUP_COUNT = 1 << 13;
+
+    private static final long SHARING_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final int minPartialRowCount;
     private final DeletedRowCache deletedRows;
     private final long limitBytes;
@@ -169,6 +174,8 @@ final class AggregateCache {
         private long standbyNanos;
         private long byteCount;
         private boolean isClosed;
+        private @Nullable SharedPartial sharedPartial;
+        private long nextSharingNanos = clock.getMonotonicNanos();
 
         private Query(Shape shape) {
             this.shape = shape;
@@ -194,6 +201,32 @@ final class AggregateCache {
 
         void countChangedRows(long rowCount) {
             changedRowCount.add(rowCount);
+        }
+
+        long getLimitBytes() {
+            return limitBytes / 4;
+        }
+
+        synchronized @Nullable SharedPartial findSharedPartial() {
+            return sharedPartial;
+        }
+
+        /** Takes the number of groups in one source, and returns whether later runs use a shared partial. */
+        synchronized boolean reportGroupCount(int groupCount) {
+            if (groupCount > MAX_UNSHARED_GROUP_COUNT
+                    && sharedPartial == null
+                    && !isClosed
+                    && clock.getMonotonicNanos() - nextSharingNanos >= 0) {
+                sharedPartial = new SharedPartial(this, shape);
+                partialsBySource.values().forEach(source -> source.partials.forEach(this::dropPartial));
+                partialsBySource.clear();
+            }
+            return sharedPartial != null;
+        }
+
+        synchronized void stopSharing() {
+            sharedPartial = null;
+            nextSharingNanos = clock.getMonotonicNanos() + SHARING_RETRY_NANOS;
         }
 
         DeletedRowCache getDeletedRows() {
@@ -257,7 +290,7 @@ final class AggregateCache {
         /** Accounts for the new size of a partial. Returns false if the caller must discard its content. */
         synchronized boolean resizePartial(CachedPartial partial, long newByteCount) {
             releaseBytes(partial);
-            if (byteCount + newByteCount > limitBytes / 4) {
+            if (byteCount + newByteCount > getLimitBytes()) {
                 close();
             }
             if (isClosed || partial.isDropped) {
@@ -287,6 +320,7 @@ final class AggregateCache {
         /** Frees the partials. Later runs of the query scan without the cache until it is evicted. */
         synchronized void close() {
             isClosed = true;
+            sharedPartial = null;
             partialsBySource.clear();
             retainedBytes.addAndGet(-byteCount);
             byteCount = 0;

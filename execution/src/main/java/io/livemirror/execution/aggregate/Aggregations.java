@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.MorselSource;
@@ -45,15 +46,34 @@ public final class Aggregations {
             return null;
         }
         context.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
-        return runCachedScan(node, new CachedScan(query, cached, sources, context), context);
+
+        return tryRunCached(node, query, cached, sources, context);
     }
 
-    static MorselSource runCachedScan(Aggregate node, CachedScan scan, OperatorContext context) {
+    static @Nullable MorselSource tryRunCached(
+            Aggregate node,
+            ScanAggregate aggregate,
+            AggregateCache.Query query,
+            List<PinnedSource> sources,
+            OperatorContext context) {
+        SharedPartial shared = query.findSharedPartial();
+        if (shared == null) {
+            CachedScan scan = new CachedScan(aggregate, query, sources, context);
+            context.expectRows(scan.countUncachedRows());
+            return mergeStates(node, scan, context);
+        }
+        List<Batch> batches = shared.tryComputeStates(aggregate, sources, context);
+        if (batches == null) {
+            return null;
+        }
+        MorselSource states = MorselSource.ofBatches(batches);
+        return node.step() == Step.PARTIAL ? states : mergeStates(node, states, context);
+    }
+
+    private static MorselSource mergeStates(Aggregate node, MorselSource states, OperatorContext context) {
         BlockingOperator merger = new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
-
-        context.expectRows(scan.countUncachedRows());
-        context.runPipeline(scan, merger::createSink);
+        context.runPipeline(states, merger::createSink);
         return merger.finishInput();
     }
 }

@@ -70,6 +70,11 @@ public final class CacheRefresh {
 
     /** Updates the aggregates of one source on the calling thread. Each source may have its own timestamp. */
     public void refreshSource(PinnedSource source, OperatorContext context) {
-        new CachedScan(aggregate, query, List.of(source), context).updatePartials(this::isObsolete);
+        SharedPartial shared = query.findSharedPartial();
+        if (shared != null) {
+            shared.refreshSource(aggregate, source, context);
+        } else {
+            new CachedScan(aggregate, query, List.of(source), context).updatePartials(this::isObsolete);
+        }
     }
 }

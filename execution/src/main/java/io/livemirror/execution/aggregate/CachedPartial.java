@@ -35,8 +35,17 @@ final class CachedPartial {
             long visibleRowCount,
             @Nullable ColumnRange timeRange,
             List<BoundIndex> boundIndexes) {
+        static Content createEmpty(
+                Aggregator aggregator, long timestamp, long firstRowId, @Nullable ColumnRange timeRange) {
+            return new Content(aggregator, timestamp, firstRowId, Long.MAX_VALUE, 0, timeRange, new ArrayList<>(0));
+        }
+
         long getRetainedBytes() {
-            long byteCount = aggregator.getRetainedBytes() + OVERHEAD_BYTES;
+            return aggregator.getRetainedBytes() + getOverheadBytes();
+        }
+
+        long getOverheadBytes() {
+            long byteCount = OVERHEAD_BYTES;
             for (BoundIndex index : boundIndexes) {
                 byteCount += index.getRetainedBytes();
             }

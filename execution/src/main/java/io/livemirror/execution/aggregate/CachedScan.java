@@ -1,26 +1,20 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.aggregate.CachedPartial.Content;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
-import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.plan.AggregateCall;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Outputs the partial states of each source, from the aggregate cache where it can. A morsel is one partial. */
 final class CachedScan implements MorselSource {
-    private static final AggregateCall ROW_COUNT_CALL =
-            AggregateFunctions.createCall("count", List.of(), List.of(), false, AggregateCall.NO_FILTER, List.of());
     /** A partial with more groups is not much cheaper to merge than to scan. */
     private static final int MIN_ROWS_PER_GROUP = 16;
 
@@ -36,13 +30,9 @@ final class CachedScan implements MorselSource {
     private final ScanAggregate aggregate;
     private final AggregateCache.Query query;
     private final OperatorContext context;
+    private final PartialLayout layout;
     private final List<Morsel> morsels = new ArrayList<>();
     private final List<TableHistory> histories = new ArrayList<>();
-    /** The query's calls, and {@code count(*)} to find the groups whose rows have all been removed. */
-    private final AggregateLayout layout;
-
-    private final int rowCountColumn;
-    private final int stateColumnCount;
 
     private record Morsel(PinnedSource source, TableHistory history, long sourceMinRowId, CachedPartial partial) {}
 
@@ -52,14 +42,7 @@ final class CachedScan implements MorselSource {
         this.query = query;
         this.context = context;
         Shape shape = aggregate.shape();
-        List<AggregateCall> calls = new ArrayList<>(shape.calls());
-        if (!calls.contains(ROW_COUNT_CALL)) {
-            calls.add(ROW_COUNT_CALL);
-        }
-        layout = new AggregateLayout(
-                shape.inputTypes(), shape.groupColumns(), calls, EvaluationContext.ofTimeZone(shape.timeZone()));
-        rowCountColumn = countStateColumns(calls.subList(0, calls.indexOf(ROW_COUNT_CALL)));
-        stateColumnCount = countStateColumns(shape.calls());
+        layout = new PartialLayout(shape);
         for (PinnedSource source : sources) {
             TableHistory history = source.pin().findHistory(shape.scan().table().id());
             if (history != null) {
@@ -80,14 +63,6 @@ final class CachedScan implements MorselSource {
         for (CachedPartial partial : partials) {
             morsels.add(new Morsel(source, history, minRowId, partial));
         }
-    }
-
-    private int countStateColumns(List<AggregateCall> calls) {
-        int count = aggregate.shape().groupColumns().size();
-        for (AggregateCall call : calls) {
-            count += call.stateTypes().size();
-        }
-        return count;
     }
 
     /** Returns the rows of the partials that have yet to be computed. */
@@ -131,14 +106,17 @@ final class CachedScan implements MorselSource {
         private Aggregator checkProgress(Aggregator aggregator) {
             // The sources that a long scan has finished need the changes since its snapshot too.
             histories.forEach(TableHistory::requestRetention);
+            boolean isShared = query.reportGroupCount(aggregator.getGroupCount());
             if (aggregator.getGroupCount() <= maxGroupCount) {
                 return aggregator;
             }
-            query.close();
-            if (sink != null) {
-                writeStates(aggregator, sink);
+            if (!isShared) {
+                query.close();
             }
-            return Aggregator.createCorrectable(layout);
+            if (sink != null) {
+                layout.writeStates(aggregator, sink);
+            }
+            return layout.createAggregator();
         }
 
         void readMorsel(Morsel morsel, @Nullable BatchSink morselSink) {
@@ -157,7 +135,7 @@ final class CachedScan implements MorselSource {
                     morsel.partial.unlock();
                 }
             } else if (morselSink != null) {
-                writeStates(scanRange(morsel, morsel.partial).aggregator(), morselSink);
+                layout.writeStates(scanRange(morsel, morsel.partial).aggregator(), morselSink);
             }
             if (morselSink != null) {
                 states.forEach(morselSink::accept);
@@ -209,26 +187,13 @@ final class CachedScan implements MorselSource {
         }
 
         private void storeContent(CachedPartial partial, Content content, List<Batch> states) {
-            partial.content = query.resizePartial(partial, content.getRetainedBytes()) ? content : null;
+            partial.content =
+                    query.findSharedPartial() == null && query.resizePartial(partial, content.getRetainedBytes())
+                            ? content
+                            : null;
             if (sink != null) {
-                writeStates(content.aggregator(), states::add);
+                layout.writeStates(content.aggregator(), states::add);
             }
         }
-    }
-
-    private void writeStates(Aggregator aggregator, BatchSink sink) {
-        aggregator.writeOutput(true, states -> {
-            long[] rowCounts = ((LongVector) states.columns()[rowCountColumn]).values();
-            int[] groupIds = new int[states.rowCount()];
-            int keptCount = 0;
-            for (int groupId = 0; groupId < groupIds.length; groupId++) {
-                groupIds[keptCount] = groupId;
-                keptCount += rowCounts[groupId] > 0 ? 1 : 0;
-            }
-            Batch output = new Batch(Arrays.copyOf(states.columns(), stateColumnCount), states.rowCount());
-            if (keptCount > 0) {
-                sink.accept(keptCount == output.rowCount() ? output : output.select(groupIds, keptCount));
-            }
-        });
     }
 }

@@ -34,7 +34,7 @@ final class PartialUpdater {
     private static final int MAX_BOUND_INDEX_COUNT = 2;
 
     private final ScanAggregate aggregate;
-    private final AggregateLayout layout;
+    private final PartialLayout layout;
     private final AggregateCache.Query query;
     private final UnaryOperator<Aggregator> progressListener;
     private final RowGroupScanner scanner;
@@ -52,7 +52,7 @@ final class PartialUpdater {
     /** {@code progressListener} runs after each row group that is added, and returns the aggregator to continue with. */
     PartialUpdater(
             ScanAggregate aggregate,
-            AggregateLayout layout,
+            PartialLayout layout,
             AggregateCache.Query query,
             UnaryOperator<Aggregator> progressListener,
             OperatorContext context) {
@@ -72,14 +72,11 @@ final class PartialUpdater {
     Update startUpdate(PinnedSource source, TableHistory history, CachedPartial partial, @Nullable Content previous) {
         Content start = previous != null
                 ? previous
-                : new Content(
-                        Aggregator.createCorrectable(layout),
+                : Content.createEmpty(
+                        layout.createAggregator(),
                         source.pin().getTimestamp(),
                         partial.firstRowId,
-                        Long.MAX_VALUE,
-                        0,
-                        aggregate.timeRange(),
-                        new ArrayList<>(0));
+                        aggregate.timeRange());
         return new Update(new ListedRowScanner(aggregate.shape().scan(), source, history, scanner), partial, start);
     }
 
@@ -281,7 +278,13 @@ final class PartialUpdater {
     }
 
     private BatchSink createAdder(Aggregator aggregator) {
-        return batch -> aggregator.addRows(projectRows(batch));
+        return batch -> {
+            Batch input = projectRows(batch);
+            // The sources of a SharedPartial are updated in parallel.
+            synchronized (aggregator) {
+                aggregator.addRows(input);
+            }
+        };
     }
 
     private Batch projectRows(Batch batch) {
@@ -303,7 +306,12 @@ final class PartialUpdater {
 
         @Override
         public void accept(Batch batch) {
-            isExact = isExact && aggregator.removeRows(projectRows(batch));
+            if (isExact) {
+                Batch input = projectRows(batch);
+                synchronized (aggregator) {
+                    isExact = aggregator.removeRows(input);
+                }
+            }
         }
     }
 }

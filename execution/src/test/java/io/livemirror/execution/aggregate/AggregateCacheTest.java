@@ -89,16 +89,54 @@ class AggregateCacheTest {
                 if (query != null && random.nextInt(5) == 0) {
                     new CacheRefresh(aggregate, query, sources).refreshSource(sources.getFirst(), context);
                 } else if (query != null) {
-                    assertThat(formatRows(
-                                    Aggregations.runCachedScan(
-                                            node, new CachedScan(aggregate, query, sources, context), context),
-                                    node))
+                    assertThat(formatRows(Aggregations.tryRunCached(node, aggregate, query, sources, context), node))
                             .as("step %d of %s", step, node)
                             .isEqualTo(scanRows(node, sources));
                 }
             }
         }
         assertThat(context.getCounter("Row groups cached")).isGreaterThan(300);
+    }
+
+    /** Three sources change, and the set that the node reads varies. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, false", "2, 3, true", "3, 5, false"})
+    void sharedPartialEqualsScan(int seed, int callIndex, boolean hasTimeBounds) {
+        AggregateCache cache = new AggregateCache(1 << 28, Clock.SYSTEM);
+        Random random = new Random(seed);
+        List<ModelTable> tables = List.of(new ModelTable(seed), new ModelTable(10 + seed), new ModelTable(20 + seed));
+        tables.forEach(table -> table.commitChanges(12_000, 0));
+        Expression filter = ExpressionResolver.resolveOperator(">", ModelTable.ID, Literal.ofLong(DataType.BIGINT, 5));
+        Aggregate template = createAggregate(filter, List.of(ModelTable.ID.index()), List.of(CALLS.get(callIndex)));
+        int correctedRunCount = 0;
+        for (int step = 0; step < 20; step++) {
+            List<PinnedSource> sources = new ArrayList<>();
+            for (ModelTable table : tables.subList(0, step % 9 == 8 ? 1 + step % 2 : 3)) {
+                long latest = table.commitChanges(random.nextInt(100), random.nextInt(100));
+                switch (random.nextInt(6)) {
+                    case 0 -> table.startRowGroup();
+                    case 1 -> table.rewriteRowGroup();
+                    default -> {}
+                }
+                sources.add(table.pinSource(sources.size(), latest - random.nextInt(2)));
+            }
+            Aggregate node = hasTimeBounds ? addTimeBounds(template, 6_000_000 + 20_000L * step) : template;
+            ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
+            AggregateCache.Query query = cache.findQuery(aggregate);
+            ThreadedContext context = new ThreadedContext(1 << 30, directory);
+            if (step % 7 == 6) {
+                new CacheRefresh(aggregate, query, sources).refreshSource(sources.getLast(), context);
+                continue;
+            }
+            MorselSource cached =
+                    query == null ? null : Aggregations.tryRunCached(node, aggregate, query, sources, context);
+            if (cached != null) {
+                assertThat(formatRows(cached, node)).as("step %d", step).isEqualTo(scanRows(node, sources));
+                correctedRunCount +=
+                        query.findSharedPartial() != null && context.getCounter("Row groups scanned") == 0 ? 1 : 0;
+            }
+        }
+        assertThat(correctedRunCount).isGreaterThan(8);
     }
 
     @Test

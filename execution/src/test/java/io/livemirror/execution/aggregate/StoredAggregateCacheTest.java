@@ -52,8 +52,9 @@ class StoredAggregateCacheTest {
         ThreadedContext context = new ThreadedContext(1 << 30, directory);
         try (SnapshotPin pin = parcels.store.pinSnapshot(timestamp)) {
             List<PinnedSource> sources = List.of(new PinnedSource(1, "source", pin));
-            CachedScan scan = new CachedScan(aggregate, cache.findQuery(aggregate), sources, context);
-            MorselSource answer = Aggregations.runCachedScan(node, scan, context);
+
+            MorselSource answer =
+                    Aggregations.tryRunCached(node, aggregate, cache.findQuery(aggregate), sources, context);
             long scannedCount = context.getCounter("Row groups scanned");
             assertThat(ParcelStore.matchesScan(answer, node, sources, context)).isTrue();
             return scannedCount;

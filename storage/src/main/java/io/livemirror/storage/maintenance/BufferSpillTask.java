@@ -8,7 +8,6 @@ import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,8 @@ final class BufferSpillTask implements Task {
         int[] rowIndexes = Vectors.createRange(0, group.getEndRowIndex());
         try (RowSelection rows = new RowSelection(group.openData(), group.getRowIds(), rowIndexes);
                 ObjectOutput output = context.objects().createOutput()) {
-            FileData.writeFile(output, ((WriteBuffer) rows.data()).getSchema(), new HashMap<>(), List.of(rows));
+            // The file lasts only as long as a pin, and memory is waiting for it, so it is not compressed.
+            FileData.writeFile(output, ((WriteBuffer) rows.data()).getSchema(), null, List.of(rows));
             file = FileData.openLocally(
                     context.objects(), output, "pinned write buffer of sourceId=" + context.sourceId());
         }

@@ -72,7 +72,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     public static void writeFile(
             OutputStream output,
             TableSchema schema,
-            Map<Integer, SymbolTable> symbolsByColumnId,
+            @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
             List<RowSelection> selections)
             throws IOException {
         long[] rowIds =
@@ -99,7 +99,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     public static void writeFile(
             OutputStream output,
             TableSchema schema,
-            Map<Integer, SymbolTable> symbolsByColumnId,
+            @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
             long[] rowIds,
             Function<ColumnSchema, List<ColumnSlice>> columnReader)
             throws IOException {

@@ -32,7 +32,11 @@ public enum Scenario {
     /** Sends all changes through one source. */
     SINGLE_SOURCE,
     /** Times each query without the cache: under load, idle, and in DuckDB. */
-    SCAN_COMPARISON;
+    SCAN_COMPARISON,
+    /** Only updates {@code hub_load} and the diverse workload's wide table. */
+    PARTIAL_UPDATES,
+    /** Sends the same updates with complete rows. */
+    WHOLE_ROW_UPDATES;
 
     private static final int HOT_ROW_COUNT = 1_000;
     private static final double HOT_ROW_RATE = 1_000_000;
@@ -70,6 +74,7 @@ public enum Scenario {
             case REWRITE_RACE -> ChangeMix.SOAK.withKeyChanges();
             case LARGE_TRANSACTION ->
                 ChangeMix.DEFAULT.withBulkTransactions(bulkChangeCount, Timestamps.MICROS_PER_MINUTE);
+            case PARTIAL_UPDATES, WHOLE_ROW_UPDATES -> ChangeMix.createWideUpdates(this == WHOLE_ROW_UPDATES);
             default -> ChangeMix.DEFAULT;
         };
     }

@@ -102,6 +102,9 @@ public final class BenchCommand extends MeasurementCommand {
         WorkloadOptions.checkOption(
                 workloadOptions.kind == WorkloadKind.DEFAULT || (peerName == null && !scenario.needsDefaultWorkload()),
                 (peerName == null ? "--scenario " + scenario : "--peer") + " needs --workload default");
+        if (scenario == Scenario.PARTIAL_UPDATES || scenario == Scenario.WHOLE_ROW_UPDATES) {
+            workloadOptions.kind = WorkloadKind.DIVERSE;
+        }
         if (scenario == Scenario.SINGLE_SOURCE) {
             workloadOptions.sourceCount = 1;
         }

@@ -2,7 +2,6 @@ package io.livemirror.workload.generator;
 
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.HubLoads;
-import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.WeightedChoice;
 import io.livemirror.workload.model.WorkloadKind;
 import java.util.Arrays;
@@ -41,7 +40,12 @@ final class ChangePlanner {
         this.tables = tables;
         this.tableChoice = new WeightedChoice(
                 10,
-                kind.getLargeTables().stream().mapToDouble(Table::getRowShare).toArray());
+                kind.getLargeTables().stream()
+                        .mapToDouble(table -> mix.updatesOnlyWideTable()
+                                        && table != kind.getLargeTables().getLast()
+                                ? 0
+                                : table.getRowShare())
+                        .toArray());
         double updateShare = 1 - mix.insertShare() - mix.deleteShare();
         double[] weights = {
             mix.insertShare(),

@@ -265,7 +265,7 @@ public final class SourceGenerator {
     private void emitChange(ChangeType type, GeneratedTable table, long state) {
         changeCount++;
         if (sink != ChangeSink.DISCARD) {
-            if (type == ChangeType.UPDATE) {
+            if (type == ChangeType.UPDATE && !workload.mix().completesUpdates()) {
                 table.getRowFunction().computeUpdate(state, row);
             } else {
                 table.getRowFunction().computeRow(state, row);
