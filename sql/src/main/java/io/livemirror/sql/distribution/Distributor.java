@@ -55,6 +55,9 @@ public final class Distributor {
     /** The gateway takes one node's groups, or a join's probe rows, up to this fraction of the minimum of an exchange. */
     private static final int GATHERED_ROW_DIVISOR = 4;
 
+    /** A filter can keep this many times its estimate, and a needless exchange costs less than a missing one. */
+    private static final int MAX_ESTIMATE_ERROR = 10;
+
     private final CardinalityEstimator estimator = new CardinalityEstimator();
     private final boolean hasSingleSource;
 
@@ -138,7 +141,11 @@ public final class Distributor {
     }
 
     private boolean isLarge(LogicalNode rows) {
-        return hasRows(rows, minExchangeRowCount);
+        return hasRows(rows, minExchangeRowCount)
+                || (hasRows(rows, minExchangeRowCount / MAX_ESTIMATE_ERROR)
+                        && rows.listOperators().stream()
+                                .anyMatch(operator -> operator instanceof Scan scan
+                                        && scan.statistics().rowCount() >= minExchangeRowCount));
     }
 
     /** A correlated subquery runs once per outer row, which the estimate does not describe. */
@@ -212,8 +219,7 @@ public final class Distributor {
                 && limit.offset() == null
                 && count != null
                 && !ExpressionProperties.isVolatile(count)
-                && (count instanceof Literal
-                        || rows.plan().listOperators().stream().noneMatch(Exchange.class::isInstance));
+                && (count instanceof Literal || !rows.hasExchange());
         return RowDistribution.ofGateway(LogicalNode.of(
                 limit, gatherRows(isPushed ? rows.withPlan(LogicalNode.of(limit, rows.plan())) : rows)));
     }
@@ -227,7 +233,9 @@ public final class Distributor {
 
     private RowDistribution placeSetOperation(LogicalNode node, SetOperation operation, List<RowDistribution> inputs) {
         if ((operation.kind() == SetOperator.UNION || hasSingleSource)
-                && inputs.stream().allMatch(RowDistribution::isDistributed)) {
+                && inputs.stream().allMatch(RowDistribution::isDistributed)
+                // A union would keep the gateway from finishing small groupings itself.
+                && (isLarge(node) || inputs.stream().noneMatch(RowDistribution::hasExchange))) {
             return RowDistribution.ofDistributed(
                     new LogicalNode(
                             operation,

@@ -6,6 +6,7 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Exchange;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,10 @@ record RowDistribution(
 
     RowDistribution withPlan(LogicalNode newPlan) {
         return new RowDistribution(newPlan, isDistributed, sourceKeys, sourceNames, nodeKeys);
+    }
+
+    boolean hasExchange() {
+        return plan.listOperators().stream().anyMatch(Exchange.class::isInstance);
     }
 
     /** Returns the placement of {@code newPlan}, whose rows have left their sources. */
