@@ -9,6 +9,9 @@ final class CheckpointSchedule {
     /** Above this retention, a source writes a checkpoint before the interval has passed. */
     private static final double EARLY_CHECKPOINT_RETENTION = 0.3;
 
+    /** A backup stops the horizon and waits for checkpoints, so they are then at most this far apart. */
+    private static final long STOPPED_HORIZON_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
+
     private final ReplayEnvironment environment;
     private final CommittedLog committed;
     private final RaftGroup group;
@@ -16,6 +19,8 @@ final class CheckpointSchedule {
     private long checkpointCount;
     private long previousMicros;
     private long earliestMicros;
+ private long lastHorizonMicros;
+ private long horizonChangeMicros;
 
     CheckpointSchedule(ReplayEnvironment environment, CommittedLog committed, RaftGroup group) {
         this.environment = environment;
@@ -27,8 +32,12 @@ final class CheckpointSchedule {
         previousMicros = environment.clock().getMicros() - environment.random().nextLong(intervalMicros);
     }
 
-    boolean isDue() {
+    boolean isDue(long horizonMicros) {
         long nowMicros = environment.clock().getMicros();
+        if (horizonMicros != lastHorizonMicros) {
+            lastHorizonMicros = horizonMicros;
+            horizonChangeMicros = nowMicros;
+        }
         if (checkpointCount != committed.getCheckpointCount()) {
             checkpointCount = committed.getCheckpointCount();
             previousMicros = nowMicros;
@@ -39,10 +48,10 @@ final class CheckpointSchedule {
                 && committed.hasChangesAfterCheckpoint()
                 // A log without a watermark may be the successor of a lost one, whose checkpoint must not be replaced.
                 && committed.getState().progress().watermarkMicros() != SourceWatermark.NO_WATERMARK
-                && (ageMicros >= intervalMicros || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+                && (ageMicros >= intervalMicros || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
     }
 
     void postpone() {
-        earliestMicros = environment.clock().getMicros() + intervalMicros / 10;
+        earliestMicros = environment.clock().getMicros() + Math.min(intervalMicros, STOPPED_HORIZON_INTERVAL_MICROS) / 10;
     }
 }

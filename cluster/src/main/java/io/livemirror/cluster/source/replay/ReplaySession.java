@@ -117,7 +117,7 @@ public final class ReplaySession {
         submitEntries(Math.min(prefetchedIndex, committed.getBoundaryIndex()));
         if (clock.getMicros() >= nextTickMicros) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
-            replayer.tick(horizonMicros, schedule.isDue() && uploadTerm > 0);
+            replayer.tick(horizonMicros, schedule.isDue(horizonMicros) && uploadTerm > 0);
         }
     }
 
