@@ -54,7 +54,7 @@ final class DeletedRowCache {
     }
 
     /** The values of one column for the rows of a chunk from {@code firstIndex}. */
-    record Values(int firstIndex, ColumnVector vector) {}
+    record Values(ColumnSchema column, int firstIndex, ColumnVector vector) {}
 
     /** The deletions of one interval, in row id order. */
     final class Chunk {
@@ -63,7 +63,7 @@ final class DeletedRowCache {
         final long[] rowIds;
         final long[] timestamps;
         private final long createdNanos = clock.getMonotonicNanos();
-        private final Map<ColumnSchema, Values> valuesByColumn = new ConcurrentHashMap<>();
+        private final Map<Integer, Values> valuesByColumnId = new ConcurrentHashMap<>();
         private long byteCount;
         private boolean isEvicted;
 
@@ -89,8 +89,8 @@ final class DeletedRowCache {
         @Nullable
         Values findValues(TableHistory history, TableSchema table, ColumnSchema column, long minRowId) {
             int firstIndex = countRowsBefore(minRowId);
-            Values values = valuesByColumn.get(column);
-            if (values != null && values.firstIndex <= firstIndex) {
+            Values values = valuesByColumnId.get(column.id());
+            if (values != null && values.firstIndex <= firstIndex && values.column.equals(column)) {
                 return values;
             }
             int rowCount = rowIds.length - firstIndex;
@@ -104,8 +104,8 @@ final class DeletedRowCache {
                             reader.getSchemaVersion() <= table.version() && copyValues(reader, column, rows, buffer))) {
                 return null;
             }
-            values = new Values(firstIndex, buffer.toVector());
-            valuesByColumn.put(column, values);
+            values = new Values(column, firstIndex, buffer.toVector());
+            valuesByColumnId.put(column.id(), values);
             // The arrays of a buffer are on average half as long again as its rows.
             addBytes(CHUNK_OVERHEAD_BYTES + ((Long.BYTES + 1L) * rowCount + buffer.getDataSize()) * 3 / 2);
             return values;

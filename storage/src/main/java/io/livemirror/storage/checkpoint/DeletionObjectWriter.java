@@ -7,6 +7,7 @@ import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -28,6 +29,9 @@ final class DeletionObjectWriter {
     /** Bounds the memory of the writer and the reader. */
     private static final int MAX_SECTION_ENTRY_COUNT = 1 << 16;
 
+    /** Most deleted rows are recent, and a bitmap orders those faster than a sort. */
+    private static final int RECENT_ROW_COUNT = 1 << 22;
+
     private final ObjectOutput output;
     private final long horizon;
     private final OptionalLong previousWatermark;
@@ -38,7 +42,9 @@ final class DeletionObjectWriter {
     private final PairArray deletedRowIds = new PairArray(64);
 
     private final LongArrayList storedRowIds = new LongArrayList();
-    private int tableId;
+    private final BitSet recentRows = new BitSet();
+ private long firstRecentRowId;
+ private int tableId;
     private RowGroupList files = RowGroupList.EMPTY;
 
     /** Without {@code previousWatermark}, the caller must write the deleted rows of every file. */
@@ -52,6 +58,7 @@ final class DeletionObjectWriter {
     void writeIncrement(TableCut cut, RowGroupList tableFiles) throws IOException {
         tableId = cut.schema().id();
         files = tableFiles;
+ firstRecentRowId = Math.max(0, cut.nextRowId() - RECENT_ROW_COUNT);
         long start = previousWatermark.orElse(horizon);
         List<long[]> trimmedRowIds =
                 previousWatermark.isEmpty() ? List.of() : cut.deletions().trimmedRowIds();
@@ -63,11 +70,14 @@ final class DeletionObjectWriter {
         try {
             for (long[] rowIds : Objects.requireNonNullElse(trimmedRowIds, List.<long[]>of())) {
                 for (long rowId : rowIds) {
-                    addEntry(deletedRowIds, rowId, 0);
+                    addDeletedRow(rowId);
                 }
             }
             HistorySnapshot entries = cut.deletions().entries();
-            entries.forEachEntry(start, horizon, (_, rowId) -> addEntry(deletedRowIds, rowId, 0));
+            entries.forEachEntry(start, horizon, (_, rowId) -> addDeletedRow(rowId));
+            writePendingEntries();
+            recentRows.stream().forEach(offset -> addEntry(deletedRowIds, firstRecentRowId + offset, 0));
+            recentRows.clear();
             long historyStart = Math.max(start, horizon);
             entries.forEachEntry(
                     historyStart, Long.MAX_VALUE, (timestamp, rowId) -> addEntry(deletions, timestamp, rowId));
@@ -86,6 +96,14 @@ final class DeletionObjectWriter {
         tableId = fileTableId;
         writeSection(group.listDeletedRowIds(horizon));
         return output.getPosition() - start;
+    }
+
+    private void addDeletedRow(long rowId) {
+        if (rowId >= firstRecentRowId) {
+            recentRows.set((int) (rowId - firstRecentRowId));
+        } else {
+            addEntry(deletedRowIds, rowId, 0);
+        }
     }
 
     private void addEntry(PairArray entries, long key, long value) {
