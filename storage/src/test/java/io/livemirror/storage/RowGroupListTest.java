@@ -27,13 +27,17 @@ class RowGroupListTest {
             for (int step = 0; step < 4000; step++) {
                 long firstRowId = (long) random.nextInt(SLOT_COUNT) * GROUP_ROW_COUNT;
                 long endRowId = firstRowId + (long) random.nextInt(1, 20) * GROUP_ROW_COUNT;
-                List<RowGroup> removed = List.copyOf(expected.subMap(firstRowId, endRowId).values());
+                List<RowGroup> removed =
+                        List.copyOf(expected.subMap(firstRowId, endRowId).values());
                 assertThat(list.findOverlapping(firstRowId + 1, endRowId)).isEqualTo(removed);
                 expected.subMap(firstRowId, endRowId).clear();
-                for (long rowId = firstRowId; rowId < endRowId && step / 1000 % 2 == 0; rowId += GROUP_ROW_COUNT * random.nextLong(1, 3)) {
+                for (long rowId = firstRowId;
+                        rowId < endRowId && step / 1000 % 2 == 0;
+                        rowId += GROUP_ROW_COUNT * random.nextLong(1, 3)) {
                     expected.put(rowId, RowGroup.createForBuffer(buffer, rowId, GROUP_ROW_COUNT));
                 }
-                List<RowGroup> added = List.copyOf(expected.subMap(firstRowId, endRowId).values());
+                List<RowGroup> added =
+                        List.copyOf(expected.subMap(firstRowId, endRowId).values());
                 RowGroupList previous = list;
                 list = list.replaceGroups(removed, added);
 

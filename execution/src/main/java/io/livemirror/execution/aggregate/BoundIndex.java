@@ -2,7 +2,6 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
-import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.scan.ColumnRange;
 import io.livemirror.execution.scan.RangeIndex;
 import io.livemirror.storage.RowGroupReader;
@@ -12,10 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a partial that a bound which follows {@code now()} will pass in the next minutes. Such a bound passes a few
- * rows of many row groups, and the index finds them without visiting the others. For one thread at a time.
+ * rows of many row groups, and the index finds them without visiting the others. Each use also builds a part of its
+ * successor, so that no run reads the whole column. For one thread at a time.
  */
 final class BoundIndex {
     private static final long MIN_LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(2);
@@ -24,8 +25,14 @@ final class BoundIndex {
     /** The clocks of gateways differ, so a bound can move back a little. */
     private static final long MARGIN_MICROS = TimeUnit.SECONDS.toMicros(5);
 
-    /** The next index looks twice as far ahead while one has at most this many entries. */
-    private static final int TARGET_ENTRY_COUNT = 1024;
+    /** The successor takes over this long before the bound would leave the index. */
+    private static final long OVERLAP_MICROS = TimeUnit.SECONDS.toMicros(15);
+
+    /** The successor looks as far ahead as gives it one entry per this many row ids, within limits. */
+    private static final int ROW_IDS_PER_ENTRY = 1024;
+
+    private static final int MIN_TARGET_ENTRY_COUNT = 1 << 10;
+    private static final int MAX_TARGET_ENTRY_COUNT = 1 << 14;
 
     private static final int MAX_UNINDEXED_ROW_COUNT = 1 << 16;
 
@@ -36,8 +43,9 @@ final class BoundIndex {
     private final PairArray entries = new PairArray(16);
 
     private final List<DenseRange> denseRanges = new ArrayList<>();
+    private final long firstRowId;
     private long endRowId;
-    private long lastUsedValue;
+    private @Nullable BoundIndex successor;
 
     /** The index can lack rows that are visible only before this timestamp. */
     private long horizon = Long.MIN_VALUE;
@@ -51,32 +59,42 @@ final class BoundIndex {
 
     private BoundIndex(ColumnRange part, long firstRowId, long lookaheadMicros) {
         this.lookaheadMicros = lookaheadMicros;
-        // Indexes that were built together then expire at different times.
-        long spreadMicros = Math.floorMod(KeyHashes.hashLong(firstRowId ^ part.upper()), lookaheadMicros / 2);
+        this.firstRowId = firstRowId;
         range = ColumnRange.ofBounds(
                 part.column(),
                 Math.min(part.lower(), part.lower() - MARGIN_MICROS),
-                Math.max(part.upper(), part.upper() + lookaheadMicros + spreadMicros));
+                Math.max(part.upper(), part.upper() + lookaheadMicros));
         endRowId = firstRowId;
-        lastUsedValue = part.upper();
     }
 
     boolean coversRange(ColumnRange part, long timestamp) {
         return timestamp >= horizon && range.lower() <= part.lower() && part.upper() <= range.upper();
     }
 
-    /** Returns whether the bound is about to leave the index. */
-    boolean isExpiring() {
-        return range.upper() - lastUsedValue < MARGIN_MICROS;
-    }
-
-    /** Returns an empty index that continues from the bound's last position. */
-    BoundIndex createSuccessor(long firstRowId) {
-        long nextMicros = entries.getSize() <= TARGET_ENTRY_COUNT ? 2 * lookaheadMicros : lookaheadMicros / 2;
-        return new BoundIndex(
-                ColumnRange.ofBounds(range.column(), lastUsedValue, lastUsedValue),
-                firstRowId,
-                Math.clamp(nextMicros, MIN_LOOKAHEAD_MICROS, MAX_LOOKAHEAD_MICROS));
+    /** Builds as much of the successor as the bound has used of this index. Returns the index for the next run. */
+    BoundIndex advanceBound(long bound, ListedRowScanner rows, long toRowId, Runnable progressListener) {
+        if (range.upper() == Long.MAX_VALUE) {
+            return this;
+        }
+        long lastBound = range.upper() - OVERLAP_MICROS;
+        if (successor == null) {
+            long targetCount = Math.clamp(
+                    (toRowId - firstRowId) / ROW_IDS_PER_ENTRY, MIN_TARGET_ENTRY_COUNT, MAX_TARGET_ENTRY_COUNT);
+            successor = new BoundIndex(
+                    ColumnRange.ofBounds(range.column(), lastBound, lastBound),
+                    firstRowId,
+                    Math.clamp(
+                            lookaheadMicros * targetCount / (entries.getSize() + 1),
+                            MIN_LOOKAHEAD_MICROS,
+                            MAX_LOOKAHEAD_MICROS));
+        }
+        long firstBound = range.lower() + MARGIN_MICROS;
+        double usedFraction = Math.min(1, (double) (bound - firstBound) / (lastBound - firstBound));
+        long dueEndRowId = firstRowId + (long) (usedFraction * (toRowId - firstRowId));
+        if (dueEndRowId > successor.endRowId) {
+            successor.addRows(rows, dueEndRowId, progressListener);
+        }
+        return bound >= lastBound ? successor : this;
     }
 
     void extendIfBehind(ListedRowScanner rows, long newEndRowId, Runnable progressListener) {
@@ -109,7 +127,7 @@ final class BoundIndex {
 
     /** Returns the ascending ids below {@code toRowId} of the listed rows in {@code part} that are visible. */
     long[] findVisibleRows(ColumnRange part, TableHistory history, long toRowId) {
-        lastUsedValue = part.upper();
+
         int low = 0;
         for (int high = entries.getSize(); low < high; ) {
             int middle = (low + high) >>> 1;
@@ -136,6 +154,8 @@ final class BoundIndex {
     }
 
     long getRetainedBytes() {
-        return 24L * entries.getSize() + 64L * denseRanges.size();
+        return 24L * entries.getSize()
+                + 64L * denseRanges.size()
+                + (successor == null ? 0 : successor.getRetainedBytes());
     }
 }

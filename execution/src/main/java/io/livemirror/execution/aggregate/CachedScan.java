@@ -151,9 +151,7 @@ final class CachedScan implements MorselSource {
             PartialUpdater.Update update = updater.startUpdate(morsel.source, morsel.history, partial, partial.content);
             PartialUpdater.Failure failure = update.correctRows(morsel.sourceMinRowId);
             if (failure == null) {
-                if (sink == null) {
-                    update.renewBoundIndexes();
-                }
+
                 countRowGroups("Row groups cached", morsel, partial);
                 partial.wasRescanned = false;
                 storeContent(partial, update.addNewRows(), states);

@@ -186,6 +186,9 @@ final class PartialUpdater {
                         .forEach(span -> scanSpan(span, partRanges, sink));
             }
             long[] rowIds = index.findVisibleRows(part, history, commonEndRowId);
+            List<BoundIndex> indexes = previous.boundIndexes();
+            indexes.set(
+                    indexes.size() - 1, index.advanceBound(part.upper(), rows, commonEndRowId, this::reportProgress));
             minRowId = rowIds.length == 0 ? minRowId : Math.min(minRowId, rowIds[0]);
             return rows.tryScanRows(rowIds, partRanges, sink);
         }
@@ -208,18 +211,6 @@ final class PartialUpdater {
             }
             indexes.add(index);
             return index;
-        }
-
-        /** Replaces the indexes that a run of the query would soon have to. */
-        void renewBoundIndexes() {
-            previous.boundIndexes().replaceAll(index -> {
-                if (!index.isExpiring()) {
-                    return index;
-                }
-                BoundIndex successor = index.createSuccessor(firstRowId);
-                successor.addRows(rows, commonEndRowId, this::reportProgress);
-                return successor;
-            });
         }
 
         private void reportProgress() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,20 @@ class StoredAggregateCacheTest {
             }
             assertThat(parcels.store.getTableStatistics().getFirst().rewriteCount())
                     .isPositive();
+        }
+    }
+
+    @Test
+    void movingBoundPassesSeveralIndexesWithoutAScan(@TempDir Path directory) throws IOException {
+        try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {
+            AggregateCache cache = new AggregateCache(1 << 28, parcels);
+            parcels.loadRows(2 * ROW_COUNT);
+            for (int run = 0; run < 200; run++) {
+                parcels.updateRows(2_000_000, 100);
+                Aggregate node = parcels.createDashboard("count", 1, 600_000_000);
+                assertThat(checkAnswer(parcels, cache, node, parcels.nowMicros, directory) > 0)
+                        .isEqualTo(run == 0);
+            }
         }
     }
 

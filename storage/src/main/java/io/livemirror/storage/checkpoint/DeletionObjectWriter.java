@@ -43,8 +43,8 @@ final class DeletionObjectWriter {
 
     private final LongArrayList storedRowIds = new LongArrayList();
     private final BitSet recentRows = new BitSet();
- private long firstRecentRowId;
- private int tableId;
+    private long firstRecentRowId;
+    private int tableId;
     private RowGroupList files = RowGroupList.EMPTY;
 
     /** Without {@code previousWatermark}, the caller must write the deleted rows of every file. */
@@ -58,7 +58,7 @@ final class DeletionObjectWriter {
     void writeIncrement(TableCut cut, RowGroupList tableFiles) throws IOException {
         tableId = cut.schema().id();
         files = tableFiles;
- firstRecentRowId = Math.max(0, cut.nextRowId() - RECENT_ROW_COUNT);
+        firstRecentRowId = Math.max(0, cut.nextRowId() - RECENT_ROW_COUNT);
         long start = previousWatermark.orElse(horizon);
         List<long[]> trimmedRowIds =
                 previousWatermark.isEmpty() ? List.of() : cut.deletions().trimmedRowIds();

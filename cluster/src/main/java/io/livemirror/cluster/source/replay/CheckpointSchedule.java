@@ -19,8 +19,8 @@ final class CheckpointSchedule {
     private long checkpointCount;
     private long previousMicros;
     private long earliestMicros;
- private long lastHorizonMicros;
- private long horizonChangeMicros;
+    private long lastHorizonMicros;
+    private long horizonChangeMicros;
 
     CheckpointSchedule(ReplayEnvironment environment, CommittedLog committed, RaftGroup group) {
         this.environment = environment;
@@ -48,10 +48,13 @@ final class CheckpointSchedule {
                 && committed.hasChangesAfterCheckpoint()
                 // A log without a watermark may be the successor of a lost one, whose checkpoint must not be replaced.
                 && committed.getState().progress().watermarkMicros() != SourceWatermark.NO_WATERMARK
-                && (ageMicros >= intervalMicros || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+                && (ageMicros >= intervalMicros
+                        || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS
+                        || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
     }
 
     void postpone() {
-        earliestMicros = environment.clock().getMicros() + Math.min(intervalMicros, STOPPED_HORIZON_INTERVAL_MICROS) / 10;
+        earliestMicros =
+                environment.clock().getMicros() + Math.min(intervalMicros, STOPPED_HORIZON_INTERVAL_MICROS) / 10;
     }
 }
