@@ -38,6 +38,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private static final Duration MIN_REVOKED_PIN_AGE = Duration.ofSeconds(10);
 
     private final QueryNode node;
+private final ServingStores stores;
     private int fullDiskTickCount;
     private final GatewayQuery.Services services;
     private final FragmentWorker worker;
@@ -55,6 +56,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             ClusterWatermarks watermarks,
             ServingStores stores,
             ClusterPins leases) {
+this.stores = stores;
         MemoryPool memory = new MemoryPool(options.memoryBytes(), options.nativeMemoryBytes());
         node = new QueryNode(
                 options,
@@ -150,7 +152,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             worker.onTick();
             freshAdmission.onTick();
             defaultAdmission.onTick();
-            node.scheduler().adjustSlotCounts();
+            node.scheduler().adjustSlotCounts(stores.getReplayCpuNanos());
             revokePinIfDiskIsFull();
         } catch (RuntimeException | OutOfMemoryError e) {
             // Escaping would end the schedule, and with it every lease and timeout.

@@ -1,5 +1,6 @@
 package io.livemirror.log.loop;
 
+import java.lang.management.ManagementFactory;
 import io.livemirror.core.libc.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,9 @@ public final class BatchingPool implements Executor, AutoCloseable {
                 Math.min(queuedTaskCount.get(), isOverdue ? neededCount : neededCount - awakeWorkerCount.get() / 2));
         return targetWaitNanos;
     }
+
+/** Returns the CPU time of all threads so far. */
+public long getCpuNanos() { return workers.stream().mapToLong(worker -> ManagementFactory.getThreadMXBean().getThreadCpuTime(worker.thread.threadId())).sum(); }
 
     /** Stops the threads once the queue is empty. */
     @Override
