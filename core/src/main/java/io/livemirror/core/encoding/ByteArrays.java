@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import org.agrona.UnsafeApi;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -15,9 +16,15 @@ public final class ByteArrays {
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, Layouts.ORDER);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, Layouts.ORDER);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, Layouts.ORDER);
+private static final int MAX_WORD_COMPARISON_BYTES = 4 * Long.BYTES;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+private static final long BASE_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+
     private ByteArrays() {}
+
+/** The caller has checked the bounds, once for several words. */
+private static long getLongUnchecked(byte[] data, int offset) {return UnsafeApi.getLong(data, BASE_OFFSET + offset);}
 
     public static long getLong(byte[] data, int offset) {
         return (long) LONGS.get(data, offset);
@@ -60,17 +67,20 @@ public final class ByteArrays {
         return word;
     }
 
-    /** Compares two ranges of one length. Up to 16 bytes take no branch that depends on it. */
-    public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
-        if (length > 2 * Long.BYTES
-                || leftStart > left.length - 2 * Long.BYTES
-                || rightStart > right.length - 2 * Long.BYTES) {
-            return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
-        }
-        int firstEqualBits = Long.numberOfTrailingZeros(getLong(left, leftStart) ^ getLong(right, rightStart));
-        int secondEqualBits = Long.numberOfTrailingZeros(
-                getLong(left, leftStart + Long.BYTES) ^ getLong(right, rightStart + Long.BYTES));
-        return firstEqualBits + firstEqualBits / Long.SIZE * secondEqualBits >= length * Byte.SIZE;
+/** Compares two ranges of one length, without a branch that depends on their bytes. */
+public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+int readLength = Math.max(length, Long.BYTES);
+if (length > MAX_WORD_COMPARISON_BYTES || (leftStart | rightStart | (left.length - readLength - leftStart) | (right.length - readLength - rightStart)) < 0) {
+return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+}
+// Four words that may overlap cover every length up to 32.
+int lastOffset = readLength - Long.BYTES;
+long differences = 0;
+for (int offset = 0; offset < MAX_WORD_COMPARISON_BYTES; offset += Long.BYTES) {
+int wordOffset = Math.min(offset, lastOffset);
+differences |= getLongUnchecked(left, leftStart + wordOffset) ^ getLongUnchecked(right, rightStart + wordOffset);
+}
+return Long.numberOfTrailingZeros(differences) >= Math.min(length, Long.BYTES) * Byte.SIZE;
     }
 
     /** Compares two ranges as unsigned bytes. Their first words usually decide. */
@@ -88,10 +98,10 @@ public final class ByteArrays {
 
     /** Returns the index of the first byte that equals {@code first} or {@code second}, or {@code end}. */
     public static int findEitherByte(byte[] data, int start, int end, byte first, byte second) {
-        int index = start;
+        int index = Math.max(start, 0);
         int wordLimit = Math.min(end, data.length - Long.BYTES + 1);
         while (index < wordLimit) {
-            long word = getLong(data, index);
+            long word = getLongUnchecked(data, index);
             long firstDifference = word ^ ((first & 0xFFL) * LOW_BITS);
             long secondDifference = word ^ ((second & 0xFFL) * LOW_BITS);
             long matches = (((firstDifference - LOW_BITS) & ~firstDifference)

@@ -22,19 +22,13 @@ public final class KeyHashes {
     public static long hashBytes(byte[] data, int start, int length) {
         int end = start + length;
         long hash = length * MULTIPLIER;
-        if (length <= 2 * Long.BYTES) {
-            return hashLong(mixWords(
-                    hash,
-                    ByteArrays.getPartialLong(data, start, length),
-                    ByteArrays.getPartialLong(data, start + Long.BYTES, Math.max(0, length - Long.BYTES))));
-        }
-        // Each step reads two words. The last two may overlap earlier ones.
-        int lastStart = end - 2 * Long.BYTES;
+if (length < Long.BYTES) {return hashLong(hash ^ ByteArrays.getPartialLong(data, start, length));}
+// Each step reads two words. The last two may overlap earlier ones, and each other.
+int lastStart = Math.max(start, end - 2 * Long.BYTES);
         for (int position = start; position < lastStart; position += 2 * Long.BYTES) {
             hash = mixWords(hash, ByteArrays.getLong(data, position), ByteArrays.getLong(data, position + Long.BYTES));
         }
-        return hashLong(
-                mixWords(hash, ByteArrays.getLong(data, lastStart), ByteArrays.getLong(data, end - Long.BYTES)));
+return ByteArrays.mixBits(mixWords(hash, ByteArrays.getLong(data, lastStart), ByteArrays.getLong(data, end - Long.BYTES)));
     }
 
     private static long mixWords(long hash, long first, long second) {
@@ -68,10 +62,13 @@ public final class KeyHashes {
                 }
             } else {
                 BytesVector bytes = Vectors.toBytes(key, endRow);
+byte[] data = bytes.data();
+int[] starts = bytes.starts();
+int[] lengths = bytes.lengths();
                 for (int row = startRow; row < endRow; row++) {
                     long hash = nulls != null && nulls[row]
                             ? NULL_HASH
-                            : hashBytes(bytes.data(), bytes.starts()[row], bytes.lengths()[row]);
+                            : hashBytes(data, starts[row], lengths[row]);
                     hashes[row] = hashes[row] * MULTIPLIER + hash;
                 }
             }

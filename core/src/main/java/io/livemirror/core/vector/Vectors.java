@@ -54,24 +54,26 @@ public final class Vectors {
     static int copyValues(
             BytesVector source, int[] lengths, int lengthOffset, int count, byte[] target, int targetStart) {
         // Adjacent values are copied together.
+byte[] data = source.data();
+int[] starts = source.starts();
         int position = targetStart;
         int runStart = 0;
         int runLength = 0;
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
             int length = lengths[lengthOffset + rowIndex];
-            if (length > 0 && source.starts()[rowIndex] != runStart + runLength) {
+            if (length > 0 && starts[rowIndex] != runStart + runLength) {
                 if (position <= target.length - ByteArrays.COPY_PADDING) {
-                    ByteArrays.copyPadded(source.data(), runStart, target, position, runLength);
+                    ByteArrays.copyPadded(data, runStart, target, position, runLength);
                 } else {
-                    System.arraycopy(source.data(), runStart, target, position, runLength);
+                    System.arraycopy(data, runStart, target, position, runLength);
                 }
                 position += runLength;
-                runStart = source.starts()[rowIndex];
+                runStart = starts[rowIndex];
                 runLength = 0;
             }
             runLength += length;
         }
-        System.arraycopy(source.data(), runStart, target, position, runLength);
+        System.arraycopy(data, runStart, target, position, runLength);
         return position + runLength;
     }
 

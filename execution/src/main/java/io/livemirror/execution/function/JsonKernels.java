@@ -24,8 +24,8 @@ final class JsonKernels {
     private static final int MAX_REQUIRED_TEXT_COUNT = 8;
     private static final byte QUOTE = '"';
     private static final byte BACKSLASH = '\\';
-    private static final byte OPENING_BRACE = '{';
-    private static final byte CLOSING_BRACE = '}';
+    private static final SubstringSearch OPENING_BRACE = new SubstringSearch("{");
+    private static final SubstringSearch CLOSING_BRACE = new SubstringSearch("}");
 
     private JsonKernels() {}
 
@@ -170,8 +170,7 @@ final class JsonKernels {
             // An unescaped quote before a letter opens a string, so this is a key.
             // It belongs to the outer object unless other braces may surround it.
             if (data[index - 1] == BACKSLASH
-                    || (containsByte(data, start + 1, index, OPENING_BRACE)
-                            && containsByte(data, index, end - 1, CLOSING_BRACE))) {
+                    || (OPENING_BRACE.findFirst(data, start + 1, index) >= 0 && CLOSING_BRACE.findFirst(data, index, end - 1) >= 0)) {
                 return findField(data, start, end, quotedKey, true);
             }
             int valueStart = index + label.getLength() + 1;

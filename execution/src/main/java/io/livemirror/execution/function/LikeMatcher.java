@@ -152,7 +152,7 @@ final class LikeMatcher {
     }
 
     private static boolean hasWideUpperCase(byte[] data, int start, int end) {
-        if (Utf8.countCodePoints(data, start, end - start) == end - start) {
+        if (SubstringSearch.countCodePoints(data, start, end - start) == end - start) {
             return false;
         }
         for (int index = start; index < end; index++) {

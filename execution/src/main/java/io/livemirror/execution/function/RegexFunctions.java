@@ -281,7 +281,7 @@ final class RegexFunctions {
     private static void appendReplacement(
             List<ReplacementPart> replacement, RegexMatch match, byte[] data, ResultBuffer output) {
         for (ReplacementPart part : replacement) {
-            output.appendBytes(part.text);
+            if (part.text.length > 0) {output.appendBytes(part.text);}
             if (part.group >= 0 && match.getStart(part.group) >= 0) {
                 output.appendRange(data, match.getStart(part.group), match.getEnd(part.group));
             }

@@ -1,5 +1,6 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -75,7 +76,7 @@ final class TextFunctions {
 
     private static void registerMeasures(FunctionRegistry registry) {
         for (String name : List.of("length", "char_length", "character_length")) {
-            registry.addKernel(name + "(text) int4", (_, _) -> RowKernels.fromSliceFunction(Utf8::countCodePoints));
+            registry.addKernel(name + "(text) int4", (_, _) -> RowKernels.fromSliceFunction(SubstringSearch::countCodePoints));
             registry.addFunction(
                     name + "(bpchar) int4", row -> countCodePoints(TypeModifiers.removePadding(row.getString(0))));
         }

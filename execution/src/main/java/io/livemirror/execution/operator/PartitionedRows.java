@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionedRows implements AutoCloseable {
     private static final int MAX_PARTITION_BITS = 7;
     private static final int MIN_BLOCK_BYTES = 128 << 10;
-    private static final int MAX_BLOCK_BYTES = 1 << 20;
+    private static final int MAX_BLOCK_BYTES = 512 << 10;
     private static final int MAX_BLOCK_ROW_COUNT = 30_000;
     /** Smaller blocks have fewer partitions, so that a write to disk has this size. */
     private static final int MIN_SLICE_BYTES = 4096;
@@ -217,7 +217,8 @@ public final class PartitionedRows implements AutoCloseable {
                 partitionIndexes = Arrays.copyOf(partitionIndexes, 2 * firstRow + batch.rowCount());
             }
             byte[] indexes = partitionIndexes;
-            int shift = level * MAX_PARTITION_BITS;
+            // Hash tables use the lower half, which must stay random within a partition.
+int shift = Integer.SIZE + level * MAX_PARTITION_BITS;
             int mask = partitions.length - 1;
             for (int row = 0; row < batch.rowCount(); row++) {
                 indexes[firstRow + row] = (byte) ((hashes[row] >>> shift) & mask);

@@ -1,5 +1,6 @@
 package io.livemirror.execution.function.regex;
 
+import io.livemirror.core.type.Utf8;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.function.regex.RegexNode.Alternation;
 import io.livemirror.execution.function.regex.RegexNode.Group;
@@ -44,7 +45,7 @@ final class GroupAssigner {
             }
             BitSet offsets = first.findAllEnds(start, end);
             offsets.and(reversedRest.findAllEnds(end, start));
-            return start + (prefersShortest ? offsets.nextSetBit(allowsEmptyFirst ? 0 : 1) : offsets.length() - 1);
+            return start + (prefersShortest ? offsets.nextSetBit(allowsEmptyFirst ? 0 : Utf8.skipCodePoints(input.data, start, end, 1) - start) : offsets.length() - 1);
         }
     }
 

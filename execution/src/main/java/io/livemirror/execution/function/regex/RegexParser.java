@@ -166,7 +166,7 @@ final class RegexParser {
         return switch (character) {
             case '(' -> parseParentheses();
             case '[' -> parseBracket();
-            case '.' -> createComplement(_ -> false);
+            case '.' -> excludesNewline ? createComplement(_ -> false) : CharacterSet.ANY;
             case '^' ->
                 anchorsAtNewline ? new Constraint((previous, _) -> previous < 0 || previous == '\n') : new Anchor(true);
             case '$' -> anchorsAtNewline ? new Constraint((_, next) -> next < 0 || next == '\n') : new Anchor(false);

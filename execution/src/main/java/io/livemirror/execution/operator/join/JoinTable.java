@@ -38,6 +38,7 @@ final class JoinTable {
 
     private final JoinDefinition definition;
     private final @Nullable BytesVector[] dictionaries;
+private final @Nullable RepeatedStrings[] repeatedStrings;
 
     JoinTable(JoinDefinition definition, Batch rows, OperatorContext context) {
         this.definition = definition;
@@ -66,12 +67,11 @@ final class JoinTable {
             unknownRowIndex = null;
         }
         dictionaries = new BytesVector[rows.columns().length];
-        for (int column = 0; column < dictionaries.length && rowCount <= MAX_DICTIONARY_ROWS; column++) {
-            if (rows.columns()[column] instanceof BytesVector bytes
-                    && bytes.nulls() == null
-                    && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC) {
-                dictionaries[column] = bytes;
-            }
+repeatedStrings = new RepeatedStrings[dictionaries.length];
+for (int column = 0; column < dictionaries.length && rowCount <= RepeatedStrings.MAX_ROW_COUNT; column++) {
+if (rows.columns()[column] instanceof BytesVector bytes && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC) {
+if (rowCount > MAX_DICTIONARY_ROWS) {repeatedStrings[column] = new RepeatedStrings(bytes, rowCount);} else if (bytes.nulls() == null) {dictionaries[column] = bytes;}
+}
         }
     }
 
@@ -83,6 +83,8 @@ final class JoinTable {
     }
 
     ColumnVector selectColumn(int column, int[] buildRows, int count) {
+RepeatedStrings strings = repeatedStrings[column];
+if (strings != null) {return strings.selectRows(buildRows, count);}
         BytesVector dictionary = dictionaries[column];
         return dictionary == null
                 ? rows.columns()[column].select(buildRows, count)
