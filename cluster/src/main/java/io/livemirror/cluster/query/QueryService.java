@@ -38,7 +38,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private static final Duration MIN_REVOKED_PIN_AGE = Duration.ofSeconds(10);
 
     private final QueryNode node;
-private final ServingStores stores;
+    private final ServingStores stores;
     private int fullDiskTickCount;
     private final GatewayQuery.Services services;
     private final FragmentWorker worker;
@@ -56,7 +56,7 @@ private final ServingStores stores;
             ClusterWatermarks watermarks,
             ServingStores stores,
             ClusterPins leases) {
-this.stores = stores;
+        this.stores = stores;
         MemoryPool memory = new MemoryPool(options.memoryBytes(), options.nativeMemoryBytes());
         node = new QueryNode(
                 options,

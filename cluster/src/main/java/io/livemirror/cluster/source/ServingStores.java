@@ -13,6 +13,8 @@ public interface ServingStores {
     /** Returns the stores by source id. */
     SortedMap<Integer, SourceStore> getStores();
 
-/** Returns the CPU time that replaying changes into the stores has taken so far. */
-default long getReplayCpuNanos() {return 0;}
+    /** Returns the CPU time that replaying changes into the stores has taken so far. */
+    default long getReplayCpuNanos() {
+        return 0;
+    }
 }

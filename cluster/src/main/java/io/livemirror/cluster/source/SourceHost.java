@@ -216,8 +216,10 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     }
 
     /** Transfers leaderships, closes the stores and stops the threads. The transport must still be open. */
-@Override
-public long getReplayCpuNanos() {return replayPool.getCpuNanos();}
+    @Override
+    public long getReplayCpuNanos() {
+        return replayPool.getCpuNanos();
+    }
 
     @Override
     public void close() {

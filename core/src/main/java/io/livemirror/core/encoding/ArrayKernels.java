@@ -17,7 +17,7 @@ public final class ArrayKernels {
     private static final VectorSpecies<Integer> HALF_INTS =
             VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(Long.SIZE, LONGS.vectorBitSize() / 2)));
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-static final int BYTE_LANE_COUNT = BYTES.length();
+    static final int BYTE_LANE_COUNT = BYTES.length();
     public static final int LONG_LANE_COUNT = LONGS.length();
     /** With two longs per vector, masks are emulated and slower than scalar code. */
     static final boolean HAS_WIDE_VECTORS = LONG_LANE_COUNT >= 4;
@@ -67,10 +67,13 @@ static final int BYTE_LANE_COUNT = BYTES.length();
         return index;
     }
 
-/** Returns a bit for each of the {@link #BYTE_LANE_COUNT} bytes from {@code start} whose {@code testedBits} equal {@code value}. */
-static long matchBytes(byte[] data, int start, byte testedBits, byte value) {
-return ByteVector.fromArray(BYTES, data, start).and(testedBits).eq(value).toLong();
-}
+    /** Returns a bit for each of the {@link #BYTE_LANE_COUNT} bytes from {@code start} whose {@code testedBits} equal {@code value}. */
+    static long matchBytes(byte[] data, int start, byte testedBits, byte value) {
+        return ByteVector.fromArray(BYTES, data, start)
+                .and(testedBits)
+                .eq(value)
+                .toLong();
+    }
 
     /** Stores {@code 2 * value + 1} for each row that is not null, and 0 for the others. */
     public static void tagPresentValues(long[] values, boolean[] nulls, int rowCount, long[] target) {

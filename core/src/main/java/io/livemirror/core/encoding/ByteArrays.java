@@ -1,9 +1,9 @@
 package io.livemirror.core.encoding;
 
-import org.agrona.UnsafeApi;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
 
 /** Little-endian access to byte arrays, and a hash of short byte strings. */
 public final class ByteArrays {
@@ -16,15 +16,17 @@ public final class ByteArrays {
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, Layouts.ORDER);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, Layouts.ORDER);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, Layouts.ORDER);
-private static final int MAX_WORD_COMPARISON_BYTES = 4 * Long.BYTES;
+    private static final int MAX_WORD_COMPARISON_BYTES = 4 * Long.BYTES;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-private static final long BASE_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+    private static final long BASE_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
 
     private ByteArrays() {}
 
-/** The caller has checked the bounds, once for several words. */
-private static long getLongUnchecked(byte[] data, int offset) {return UnsafeApi.getLong(data, BASE_OFFSET + offset);}
+    /** The caller has checked the bounds, once for several words. */
+    private static long getLongUnchecked(byte[] data, int offset) {
+        return UnsafeApi.getLong(data, BASE_OFFSET + offset);
+    }
 
     public static long getLong(byte[] data, int offset) {
         return (long) LONGS.get(data, offset);
@@ -67,20 +69,26 @@ private static long getLongUnchecked(byte[] data, int offset) {return UnsafeApi.
         return word;
     }
 
-/** Compares two ranges of one length, without a branch that depends on their bytes. */
-public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
-int readLength = Math.max(length, Long.BYTES);
-if (length > MAX_WORD_COMPARISON_BYTES || (leftStart | rightStart | (left.length - readLength - leftStart) | (right.length - readLength - rightStart)) < 0) {
-return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
-}
-// Four words that may overlap cover every length up to 32.
-int lastOffset = readLength - Long.BYTES;
-long differences = 0;
-for (int offset = 0; offset < MAX_WORD_COMPARISON_BYTES; offset += Long.BYTES) {
-int wordOffset = Math.min(offset, lastOffset);
-differences |= getLongUnchecked(left, leftStart + wordOffset) ^ getLongUnchecked(right, rightStart + wordOffset);
-}
-return Long.numberOfTrailingZeros(differences) >= Math.min(length, Long.BYTES) * Byte.SIZE;
+    /** Compares two ranges of one length, without a branch that depends on their bytes. */
+    public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+        int readLength = Math.max(length, Long.BYTES);
+        if (length > MAX_WORD_COMPARISON_BYTES
+                || (leftStart
+                                | rightStart
+                                | (left.length - readLength - leftStart)
+                                | (right.length - readLength - rightStart))
+                        < 0) {
+            return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+        }
+        // Four words that may overlap cover every length up to 32.
+        int lastOffset = readLength - Long.BYTES;
+        long differences = 0;
+        for (int offset = 0; offset < MAX_WORD_COMPARISON_BYTES; offset += Long.BYTES) {
+            int wordOffset = Math.min(offset, lastOffset);
+            differences |=
+                    getLongUnchecked(left, leftStart + wordOffset) ^ getLongUnchecked(right, rightStart + wordOffset);
+        }
+        return Long.numberOfTrailingZeros(differences) >= Math.min(length, Long.BYTES) * Byte.SIZE;
     }
 
     /** Compares two ranges as unsigned bytes. Their first words usually decide. */

@@ -119,51 +119,59 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
         BytesVector arrays = target.extendBytes(to - from, spanLength);
         int targetStart = target.getDataSize() - spanLength;
         MemorySegment.copy(data, Layouts.BYTE, getPrefixOffset() + spanStart, arrays.data(), targetStart, spanLength);
-readSuffixRanges(rowIndexes, from, to, targetStart - spanStart, arrays, targetIndex);
-}
+        readSuffixRanges(rowIndexes, from, to, targetStart - spanStart, arrays, targetIndex);
+    }
 
-private void copyEachValue(int[] rowIndexes, int from, int to, VectorBuffer target) {
-int firstIndex = target.getRowCount();
-BytesVector arrays = target.extendBytes(to - from, 0);
-int endIndex = target.getRowCount();
-readSuffixRanges(rowIndexes, from, to, prefixLength, arrays, firstIndex);
-int targetStart = target.getDataSize();
-byte[] targetData = target.extendBytes(0, (long) prefixLength * (to - from) + arrays.sumLengths(firstIndex, endIndex)).data();
-int[] starts = arrays.starts();
-int[] lengths = arrays.lengths();
-long prefixOffset = getPrefixOffset();
-long firstPrefixWord = prefixLength == 0 ? 0 : data.get(Layouts.LONG, prefixOffset);
-for (int index = firstIndex; index < endIndex; index++) {
-if (prefixLength <= Long.BYTES) {ByteArrays.putLong(targetData, targetStart, firstPrefixWord);} else {copyWords(prefixOffset, targetData, targetStart, prefixLength);}
-copyWords(prefixOffset + starts[index], targetData, targetStart + prefixLength, lengths[index]);
-starts[index] = targetStart;
-lengths[index] += prefixLength;
-targetStart += lengths[index];
-}
-}
+    private void copyEachValue(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        int firstIndex = target.getRowCount();
+        BytesVector arrays = target.extendBytes(to - from, 0);
+        int endIndex = target.getRowCount();
+        readSuffixRanges(rowIndexes, from, to, prefixLength, arrays, firstIndex);
+        int targetStart = target.getDataSize();
+        byte[] targetData = target.extendBytes(
+                        0, (long) prefixLength * (to - from) + arrays.sumLengths(firstIndex, endIndex))
+                .data();
+        int[] starts = arrays.starts();
+        int[] lengths = arrays.lengths();
+        long prefixOffset = getPrefixOffset();
+        long firstPrefixWord = prefixLength == 0 ? 0 : data.get(Layouts.LONG, prefixOffset);
+        for (int index = firstIndex; index < endIndex; index++) {
+            if (prefixLength <= Long.BYTES) {
+                ByteArrays.putLong(targetData, targetStart, firstPrefixWord);
+            } else {
+                copyWords(prefixOffset, targetData, targetStart, prefixLength);
+            }
+            copyWords(prefixOffset + starts[index], targetData, targetStart + prefixLength, lengths[index]);
+            starts[index] = targetStart;
+            lengths[index] += prefixLength;
+            targetStart += lengths[index];
+        }
+    }
 
-/** Stores each row's suffix start plus {@code shift}, and its suffix length, in {@code target} from {@code targetIndex}. */
-private void readSuffixRanges(int[] rowIndexes, int from, int to, int shift, BytesVector target, int targetIndex) {
-int[] starts = target.starts();
-int[] lengths = target.lengths();
-int firstOffsetPosition = getOffsetPosition(0);
-int indexShift = targetIndex - from;
-if (width == Short.BYTES) {
-MemorySegment segment = data;
-for (int index = from; index < to; index++) {
-int bounds = segment.get(Layouts.INT, firstOffsetPosition + (long) Short.BYTES * (rowIndexes[index] & EncodedColumn.BLOCK_MASK));
-starts[index + indexShift] = (bounds & 0xFFFF) + shift;
-lengths[index + indexShift] = (bounds >>> Short.SIZE) - (bounds & 0xFFFF);
-}
-return;
-}
-for (int index = from; index < to; index++) {
-int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;
-int suffixStart = getSuffixStart(rowIndex);
-starts[index + indexShift] = suffixStart + shift;
-lengths[index + indexShift] = getSuffixStart(rowIndex + 1) - suffixStart;
-}
-}
+    /** Stores each row's suffix start plus {@code shift}, and its suffix length, in {@code target} from {@code targetIndex}. */
+    private void readSuffixRanges(int[] rowIndexes, int from, int to, int shift, BytesVector target, int targetIndex) {
+        int[] starts = target.starts();
+        int[] lengths = target.lengths();
+        int firstOffsetPosition = getOffsetPosition(0);
+        int indexShift = targetIndex - from;
+        if (width == Short.BYTES) {
+            MemorySegment segment = data;
+            for (int index = from; index < to; index++) {
+                int bounds = segment.get(
+                        Layouts.INT,
+                        firstOffsetPosition + (long) Short.BYTES * (rowIndexes[index] & EncodedColumn.BLOCK_MASK));
+                starts[index + indexShift] = (bounds & 0xFFFF) + shift;
+                lengths[index + indexShift] = (bounds >>> Short.SIZE) - (bounds & 0xFFFF);
+            }
+            return;
+        }
+        for (int index = from; index < to; index++) {
+            int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;
+            int suffixStart = getSuffixStart(rowIndex);
+            starts[index + indexShift] = suffixStart + shift;
+            lengths[index + indexShift] = getSuffixStart(rowIndex + 1) - suffixStart;
+        }
+    }
 
     /** Copies up to 7 bytes more than {@code length}. The block and the target are both padded for that. */
     private void copyWords(long offset, byte[] target, int targetStart, int length) {

@@ -12,10 +12,11 @@ public record CompressedBlock(BytesBlock codes, SymbolTable symbols) implements 
 
     /** The codes of this many rows stay in the processor's cache until they are decoded. */
     private static final int ROUND_ROW_COUNT = 128;
-/** Up to this many codes are decoded in one loop, which saves a mispredicted branch per row. */
-private static final int MAX_JOINT_CODE_COUNT = 8192;
+    /** Up to this many codes are decoded in one loop, which saves a mispredicted branch per row. */
+    private static final int MAX_JOINT_CODE_COUNT = 8192;
 
-private static final ThreadLocal<int[]> POSITION_BUFFERS = ThreadLocal.withInitial(() -> new int[MAX_JOINT_CODE_COUNT + 1]);
+    private static final ThreadLocal<int[]> POSITION_BUFFERS =
+            ThreadLocal.withInitial(() -> new int[MAX_JOINT_CODE_COUNT + 1]);
 
     @Override
     public ColumnStatistics statistics() {
@@ -61,10 +62,10 @@ private static final ThreadLocal<int[]> POSITION_BUFFERS = ThreadLocal.withIniti
             buffer.reset();
             codes.gather(rowIndexes, start, Math.min(to, start + ROUND_ROW_COUNT), buffer);
             BytesVector round = (BytesVector) buffer.toVector();
-if (buffer.getDataSize() <= Math.min(MAX_JOINT_CODE_COUNT, 2 * round.sumLengths(0, buffer.getRowCount()))) {
-target.appendAllDecoded(symbols, buffer, POSITION_BUFFERS.get());
-continue;
-}
+            if (buffer.getDataSize() <= Math.min(MAX_JOINT_CODE_COUNT, 2 * round.sumLengths(0, buffer.getRowCount()))) {
+                target.appendAllDecoded(symbols, buffer, POSITION_BUFFERS.get());
+                continue;
+            }
             for (int index = 0; index < buffer.getRowCount(); index++) {
                 target.appendDecoded(symbols, round.data(), round.starts()[index], round.lengths()[index]);
             }

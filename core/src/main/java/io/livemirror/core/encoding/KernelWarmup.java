@@ -99,7 +99,7 @@ public final class KernelWarmup {
             }
         } else {
             ArrayKernels.skipMismatches(matches, 0, matches.length, new byte[] {(byte) random.nextInt(2)}, (byte) 0);
-longs[0] = ArrayKernels.matchBytes(matches, 0, (byte) 1, (byte) 1);
+            longs[0] = ArrayKernels.matchBytes(matches, 0, (byte) 1, (byte) 1);
             textBuffer.reset();
             block.decodeSelected(selection, textBuffer);
             interner.internRows(textBuffer.toVector(), textBuffer.getRowCount(), codes);

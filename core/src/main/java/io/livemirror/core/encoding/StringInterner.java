@@ -127,12 +127,13 @@ public final class StringInterner {
         }
         int newCount = HashSlots.assignByHash(slots, getSize(), rowHashes, rowCount, codes, newRows);
         addEntries(strings, newCount);
-byte[] entryData = values.data();
-int[] entryStarts = values.starts();
-int[] entryLengths = values.lengths();
+        byte[] entryData = values.data();
+        int[] entryStarts = values.starts();
+        int[] entryLengths = values.lengths();
         for (int rowIndex = 0; newCount < rowCount && rowIndex < rowCount; rowIndex++) {
             int code = codes[rowIndex];
-if (entryLengths[code] != lengths[rowIndex] || !ByteArrays.areEqual(entryData, entryStarts[code], data, starts[rowIndex], lengths[rowIndex])) {
+            if (entryLengths[code] != lengths[rowIndex]
+                    || !ByteArrays.areEqual(entryData, entryStarts[code], data, starts[rowIndex], lengths[rowIndex])) {
                 codes[rowIndex] = internValue(data, starts[rowIndex], lengths[rowIndex]);
             }
         }

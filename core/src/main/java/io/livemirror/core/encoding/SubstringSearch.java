@@ -1,7 +1,7 @@
 package io.livemirror.core.encoding;
 
-import io.livemirror.core.type.Utf8;
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.type.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -53,34 +53,46 @@ public final class SubstringSearch {
         return -1;
     }
 
-/** Stores the starts of the first occurrences that do not overlap, as many as {@code starts} holds, and returns their count. */
-public int findSeveral(byte[] data, int start, int end, int[] starts) {
-int count = 0;
-int index = start;
-int vectorLimit = pattern.length == 1 && caseMask == 0 ? Math.min(end, data.length - ArrayKernels.BYTE_LANE_COUNT + 1) : start;
-for (; index < vectorLimit; index += ArrayKernels.BYTE_LANE_COUNT) {
-for (long matches = keepLowBits(ArrayKernels.matchBytes(data, index, (byte) -1, pattern[0]), end - index); matches != 0; matches &= matches - 1) {
-starts[count++] = index + Long.numberOfTrailingZeros(matches);
-if (count == starts.length) {return count;}
-}}
-while (count < starts.length && index < end && (index = findFirst(data, index, end)) >= 0) {
-starts[count++] = index;
-index += pattern.length;
-}
-return count;
-}
+    /** Stores the starts of the first occurrences that do not overlap, as many as {@code starts} holds, and returns their count. */
+    public int findSeveral(byte[] data, int start, int end, int[] starts) {
+        int count = 0;
+        int index = start;
+        int vectorLimit = pattern.length == 1 && caseMask == 0
+                ? Math.min(end, data.length - ArrayKernels.BYTE_LANE_COUNT + 1)
+                : start;
+        for (; index < vectorLimit; index += ArrayKernels.BYTE_LANE_COUNT) {
+            for (long matches = keepLowBits(ArrayKernels.matchBytes(data, index, (byte) -1, pattern[0]), end - index);
+                    matches != 0;
+                    matches &= matches - 1) {
+                starts[count++] = index + Long.numberOfTrailingZeros(matches);
+                if (count == starts.length) {
+                    return count;
+                }
+            }
+        }
+        while (count < starts.length && index < end && (index = findFirst(data, index, end)) >= 0) {
+            starts[count++] = index;
+            index += pattern.length;
+        }
+        return count;
+    }
 
-/** Equals {@link Utf8#countCodePoints}, with vector instructions. */
-public static int countCodePoints(byte[] data, int start, int length) {
-if (start + length > data.length - ArrayKernels.BYTE_LANE_COUNT) {return Utf8.countCodePoints(data, start, length);}
-int count = length;
-for (int offset = 0; offset < length; offset += ArrayKernels.BYTE_LANE_COUNT) {
-count -= Long.bitCount(keepLowBits(ArrayKernels.matchBytes(data, start + offset, (byte) 0xC0, (byte) 0x80), length - offset));
-}
-return count;
-}
+    /** Equals {@link Utf8#countCodePoints}, with vector instructions. */
+    public static int countCodePoints(byte[] data, int start, int length) {
+        if (start + length > data.length - ArrayKernels.BYTE_LANE_COUNT) {
+            return Utf8.countCodePoints(data, start, length);
+        }
+        int count = length;
+        for (int offset = 0; offset < length; offset += ArrayKernels.BYTE_LANE_COUNT) {
+            count -= Long.bitCount(keepLowBits(
+                    ArrayKernels.matchBytes(data, start + offset, (byte) 0xC0, (byte) 0x80), length - offset));
+        }
+        return count;
+    }
 
-private static long keepLowBits(long bits, int positiveCount) {return bits & (-1L >>> (Long.SIZE - Math.min(positiveCount, Long.SIZE)));}
+    private static long keepLowBits(long bits, int positiveCount) {
+        return bits & (-1L >>> (Long.SIZE - Math.min(positiveCount, Long.SIZE)));
+    }
 
     private boolean matchesAt(byte[] data, int start) {
         if (pattern.length >= MIN_CHECKED_LENGTH) {

@@ -83,23 +83,27 @@ public final class SymbolTable {
         return position;
     }
 
-/** Like {@link #decodeValue} for {@code codeCount} codes of consecutive values. It stores where each code's bytes start in {@code positions}. */
-int decodeValues(byte[] codes, int codeCount, byte[] target, int start, int[] positions) {
-long[] table = symbols;
-int position = start;
-int literalIndex = -1;
-for (int index = 0; index < codeCount; index++) {
-int code = codes[index] & 0xFF;
-positions[index] = position;
-if (index == literalIndex) {target[position++] = (byte) code;} else if (code < table.length) {
-long symbol = table[code];
-ByteArrays.putLong(target, position, symbol);
-position += (int) (symbol >>> LENGTH_SHIFT);
-} else {literalIndex = index + 1;}
-}
-positions[codeCount] = position;
-return position;
-}
+    /** Like {@link #decodeValue} for {@code codeCount} codes of consecutive values. It stores where each code's bytes start in {@code positions}. */
+    int decodeValues(byte[] codes, int codeCount, byte[] target, int start, int[] positions) {
+        long[] table = symbols;
+        int position = start;
+        int literalIndex = -1;
+        for (int index = 0; index < codeCount; index++) {
+            int code = codes[index] & 0xFF;
+            positions[index] = position;
+            if (index == literalIndex) {
+                target[position++] = (byte) code;
+            } else if (code < table.length) {
+                long symbol = table[code];
+                ByteArrays.putLong(target, position, symbol);
+                position += (int) (symbol >>> LENGTH_SHIFT);
+            } else {
+                literalIndex = index + 1;
+            }
+        }
+        positions[codeCount] = position;
+        return position;
+    }
 
     @Override
     public boolean equals(@Nullable Object other) {

@@ -160,17 +160,17 @@ public final class VectorBuffer {
         dataSize = end;
     }
 
-/** Decodes all rows of {@code source} in one loop, with the bytes between them. {@code positions} needs one element more than those. */
-void appendAllDecoded(SymbolTable symbols, VectorBuffer source, int[] positions) {
-reserveBytes(source.rowCount, (long) source.dataSize * SymbolTable.MAX_SYMBOL_LENGTH);
-dataSize = symbols.decodeValues(source.data, source.dataSize, data, dataSize, positions);
-for (int index = 0; index < source.rowCount; index++) {
-int codeStart = source.starts[index];
-starts[rowCount + index] = positions[codeStart];
-lengths[rowCount + index] = positions[codeStart + source.lengths[index]] - positions[codeStart];
-}
-rowCount += source.rowCount;
-}
+    /** Decodes all rows of {@code source} in one loop, with the bytes between them. {@code positions} needs one element more than those. */
+    void appendAllDecoded(SymbolTable symbols, VectorBuffer source, int[] positions) {
+        reserveBytes(source.rowCount, (long) source.dataSize * SymbolTable.MAX_SYMBOL_LENGTH);
+        dataSize = symbols.decodeValues(source.data, source.dataSize, data, dataSize, positions);
+        for (int index = 0; index < source.rowCount; index++) {
+            int codeStart = source.starts[index];
+            starts[rowCount + index] = positions[codeStart];
+            lengths[rowCount + index] = positions[codeStart + source.lengths[index]] - positions[codeStart];
+        }
+        rowCount += source.rowCount;
+    }
 
     /** Appends a value of a wide numeric column. */
     public void appendNumeric(long unscaled, int valueScale) {

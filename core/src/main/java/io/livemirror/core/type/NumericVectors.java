@@ -15,6 +15,8 @@ public final class NumericVectors {
     /** The scale of a value that is not finite, or that a {@link LongVector} cannot hold. */
     public static final int NO_SCALE = -1;
 
+    public static final int LOW_PART_BYTES = 6;
+
     private static final long MAX_UNSCALED = Numeric.getPowerOfTen(DataType.MAX_LONG_PRECISION);
     /** Far above the relative error of {@link #approximateValue}. */
     private static final double MIN_DECISIVE_DIFFERENCE = 1e-13;
@@ -50,8 +52,20 @@ public final class NumericVectors {
                 >> (Long.SIZE - Byte.SIZE * byteCount);
     }
 
-    private static int readScale(byte[] data, int start) {
+    /** Returns the scale of a finite value in byte form. */
+    public static int readScale(byte[] data, int start) {
         return (data[start + 1] & 0xFF) << Byte.SIZE | (data[start + 2] & 0xFF);
+    }
+
+    /** Returns whether a value in byte form is {@link #readUnscaled} of all but its last {@link #LOW_PART_BYTES}, followed by {@link #readLowPart}. */
+    public static boolean hasTwoParts(byte[] data, int start, int length) {
+        int highLength = length - Numeric.HEADER_LENGTH - LOW_PART_BYTES;
+        return highLength > 0 && highLength < Long.BYTES && readScale(data, start) < INVERSE_POWERS_OF_TEN.length;
+    }
+
+    public static long readLowPart(byte[] data, int start, int length) {
+        return Long.reverseBytes(ByteArrays.getLong(data, start + length - Long.BYTES))
+                & ((1L << (Byte.SIZE * LOW_PART_BYTES)) - 1);
     }
 
     /** Returns the values as longs if they all fit and have one scale, and otherwise {@code vector} itself. */
@@ -152,7 +166,7 @@ public final class NumericVectors {
     }
 
     /** Returns NaN for a value that is not finite or has very many digits. */
-    private static double approximateValue(ColumnVector vector, int rowIndex) {
+    public static double approximateValue(ColumnVector vector, int rowIndex) {
         if (vector instanceof LongVector longs) {
             long value = longs.values()[rowIndex];
             return value == LongVector.NUMERIC_NAN ? Double.NaN : (double) value * INVERSE_POWERS_OF_TEN[longs.scale()];

@@ -22,13 +22,16 @@ public final class KeyHashes {
     public static long hashBytes(byte[] data, int start, int length) {
         int end = start + length;
         long hash = length * MULTIPLIER;
-if (length < Long.BYTES) {return hashLong(hash ^ ByteArrays.getPartialLong(data, start, length));}
-// Each step reads two words. The last two may overlap earlier ones, and each other.
-int lastStart = Math.max(start, end - 2 * Long.BYTES);
+        if (length < Long.BYTES) {
+            return hashLong(hash ^ ByteArrays.getPartialLong(data, start, length));
+        }
+        // Each step reads two words. The last two may overlap earlier ones, and each other.
+        int lastStart = Math.max(start, end - 2 * Long.BYTES);
         for (int position = start; position < lastStart; position += 2 * Long.BYTES) {
             hash = mixWords(hash, ByteArrays.getLong(data, position), ByteArrays.getLong(data, position + Long.BYTES));
         }
-return ByteArrays.mixBits(mixWords(hash, ByteArrays.getLong(data, lastStart), ByteArrays.getLong(data, end - Long.BYTES)));
+        return ByteArrays.mixBits(
+                mixWords(hash, ByteArrays.getLong(data, lastStart), ByteArrays.getLong(data, end - Long.BYTES)));
     }
 
     private static long mixWords(long hash, long first, long second) {
@@ -62,13 +65,11 @@ return ByteArrays.mixBits(mixWords(hash, ByteArrays.getLong(data, lastStart), By
                 }
             } else {
                 BytesVector bytes = Vectors.toBytes(key, endRow);
-byte[] data = bytes.data();
-int[] starts = bytes.starts();
-int[] lengths = bytes.lengths();
+                byte[] data = bytes.data();
+                int[] starts = bytes.starts();
+                int[] lengths = bytes.lengths();
                 for (int row = startRow; row < endRow; row++) {
-                    long hash = nulls != null && nulls[row]
-                            ? NULL_HASH
-                            : hashBytes(data, starts[row], lengths[row]);
+                    long hash = nulls != null && nulls[row] ? NULL_HASH : hashBytes(data, starts[row], lengths[row]);
                     hashes[row] = hashes[row] * MULTIPLIER + hash;
                 }
             }

@@ -54,8 +54,8 @@ public final class Vectors {
     static int copyValues(
             BytesVector source, int[] lengths, int lengthOffset, int count, byte[] target, int targetStart) {
         // Adjacent values are copied together.
-byte[] data = source.data();
-int[] starts = source.starts();
+        byte[] data = source.data();
+        int[] starts = source.starts();
         int position = targetStart;
         int runStart = 0;
         int runLength = 0;

@@ -40,7 +40,7 @@ class VectorKernelTest {
                                 "jsonb",
                                 () -> generateJson(2)),
                         formatQuery(
-                                "v / %1$s, %1$s / nullif(v, 0), v > %1$s, floor(v), ceil(v), round(v), trunc(v), v::text::numeric, v::text::float8, rank() OVER (ORDER BY v), avg(v) OVER (ORDER BY id ROWS 2 PRECEDING)"
+                                "v / %1$s, %1$s / nullif(v, 0), v > %1$s, floor(v), ceil(v), round(v), trunc(v), v::text::numeric, v::text::float8, rank() OVER (ORDER BY v), avg(v) OVER (ORDER BY id ROWS 2 PRECEDING), sum(v / 7) OVER (), round(v / 8, 2), greatest(v, -v)"
                                         .formatted(generateNumber(maxDigitCount, random.nextInt(5))),
                                 "numeric",
                                 () -> generateNumber(maxDigitCount, scale < 6 ? scale : random.nextInt(20))))) {
@@ -83,7 +83,7 @@ class VectorKernelTest {
     private String generateTextCall() {
         String likePattern = repeatText(0, 5, "", () -> chooseText("%", "%", "_", "a", "ab", "é", "k", ","));
         return ("split_part(v, '%1$s', %3$d), left(v, %2$d), right(v, %2$d), strpos(v, '%1$s'), starts_with(v, '%1$s'),"
-                        + " btrim(v, '%1$s'), replace(v, '%1$s', 'é'), string_to_array(v, '%1$s'), lower(v), upper(v), length(v),"
+                        + " btrim(v, '%1$s'), replace(v, '%1$s', 'é'), string_to_array(v, '%1$s'), lower(v), upper(v), length(v), concat(v, id, NULL), concat_ws(v, id, NULL, 'é'),"
                         + " v LIKE '%4$s', v ILIKE '%%%4$s%%'")
                 .formatted(
                         chooseText("", "a", ",", "ab", "aa", "é"),

@@ -2,11 +2,13 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.sort.RowSorter;
+import io.livemirror.execution.operator.sort.SortOrder;
 import io.livemirror.execution.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps all rows, for functions whose result depends on their order or on all of them at once. */
 final class CollectingAccumulator implements Accumulator {
+    /** The memory of a sort, in integers per row. */
+    private static final int SORT_ARRAY_COUNT = 10;
+
     private final List<DataType> types;
     private final List<SortKey> sortKeys;
     private final DataType resultType;
@@ -76,45 +81,27 @@ final class CollectingAccumulator implements Accumulator {
 
     private int[] listRows(int groupId, Batch allRows) {
         if (groupedRows.length != allRows.rowCount() || groupEnds.length != rowCounts.length) {
-            groupRows(allRows.rowCount());
+            groupRows(allRows);
         }
-        int[] rowIndexes = Arrays.copyOfRange(groupedRows, groupEnds[groupId] - rowCounts[groupId], groupEnds[groupId]);
-        // The sort boxes the indexes.
-        ThreadBudget.reserveForVector((long) Integer.BYTES * rowIndexes.length, sortKeys.isEmpty() ? 1 : 10);
-        return sortKeys.isEmpty()
-                ? rowIndexes
-                : Arrays.stream(rowIndexes)
-                        .boxed()
-                        .sorted((left, right) -> compareRows(allRows, left, right))
-                        .mapToInt(Integer::intValue)
-                        .toArray();
+        return Arrays.copyOfRange(groupedRows, groupEnds[groupId] - rowCounts[groupId], groupEnds[groupId]);
     }
 
-    private void groupRows(int rowCount) {
+    private void groupRows(Batch allRows) {
+        int rowCount = allRows.rowCount();
         groupedRows = new int[rowCount];
         groupEnds = new int[rowCounts.length];
         for (int groupId = 1; groupId < groupEnds.length; groupId++) {
             groupEnds[groupId] = groupEnds[groupId - 1] + rowCounts[groupId - 1];
         }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        for (int rowIndex : sortKeys.isEmpty() ? Vectors.createRange(0, rowCount) : sortRows(allRows)) {
             groupedRows[groupEnds[rowGroupIds[rowIndex]]++] = rowIndex;
         }
     }
 
-    private int compareRows(Batch allRows, int left, int right) {
-        ThreadBudget.checkCancellation();
-        for (SortKey key : sortKeys) {
-            ColumnVector vector = allRows.columns()[key.column()];
-            boolean isLeftNull = vector.isNull(left);
-            if (isLeftNull != vector.isNull(right)) {
-                return isLeftNull == key.isNullsFirst() ? -1 : 1;
-            }
-            int order = isLeftNull ? 0 : ValueOrder.compare(types.get(key.column()), vector, left, vector, right);
-            if (order != 0) {
-                return key.isDescending() ? -order : order;
-            }
-        }
-        return 0;
+    private int[] sortRows(Batch allRows) {
+        ThreadBudget.reserveForVector((long) Integer.BYTES * allRows.rowCount(), SORT_ARRAY_COUNT);
+        SortOrder order = new SortOrder(types, sortKeys);
+        return RowSorter.sortRows(order, order.extendBatch(allRows), ThreadBudget::checkCancellation);
     }
 
     @Override

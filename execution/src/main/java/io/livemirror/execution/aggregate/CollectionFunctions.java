@@ -9,11 +9,14 @@ import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.function.JsonConstructors;
-import java.io.ByteArrayOutputStream;
+import io.livemirror.execution.function.ValueBytes;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -36,22 +39,22 @@ final class CollectionFunctions {
     }
 
     private static byte @Nullable [] joinStrings(Batch rows) {
-        ColumnVector values = rows.columns()[0];
-        ColumnVector separators = rows.columns()[1];
-        ByteArrayOutputStream joined = null;
+        BytesVector values = Vectors.toBytes(rows.columns()[0], rows.rowCount());
+        BytesVector separators = Vectors.toBytes(rows.columns()[1], rows.rowCount());
+        ValueBytes joined = null;
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
             if (values.isNull(rowIndex)) {
                 continue;
             }
             if (joined == null) {
-                joined = new ByteArrayOutputStream();
+                joined = new ValueBytes(
+                        values.sumLengths(0, rows.rowCount()) + separators.sumLengths(0, rows.rowCount()));
             } else if (!separators.isNull(rowIndex)) {
-                joined.writeBytes(Values.copyBytes(separators, rowIndex));
+                joined.appendValue(separators, rowIndex);
             }
-            joined.writeBytes(Values.copyBytes(values, rowIndex));
-            Values.checkByteCount(joined.size());
+            joined.appendValue(values, rowIndex);
         }
-        return joined == null ? null : joined.toByteArray();
+        return joined == null ? null : Arrays.copyOf(joined.getData(), joined.getLength());
     }
 
     private static List<@Nullable Object> listValues(DataType type, ColumnVector vector, int rowCount) {

@@ -49,6 +49,9 @@ final class ExactSumAccumulator implements Accumulator {
     /** The sums of the values with another scale than {@link #scale}, by scale. It is empty until there is one. */
     private @Nullable ExactSumAccumulator[] otherScales = {};
 
+    /** The sums of the upper bits of values that exceed a long, as most quotients do. */
+    private @Nullable ExactSumAccumulator highParts;
+
     private record Remainder(Numeric sum, long count) {}
 
     ExactSumAccumulator(boolean isAverage, DataType argumentType, DataType resultType) {
@@ -61,6 +64,9 @@ final class ExactSumAccumulator implements Accumulator {
     public void ensureCapacity(int groupCount) {
         this.groupCount = Math.max(this.groupCount, groupCount);
         cells = GroupArrays.ensureLength(cells, 2L * groupCount);
+        if (highParts != null) {
+            highParts.ensureCapacity(groupCount);
+        }
         for (ExactSumAccumulator other : otherScales) {
             if (other != null) {
                 other.ensureCapacity(groupCount);
@@ -78,7 +84,7 @@ final class ExactSumAccumulator implements Accumulator {
     }
 
     private boolean hasOnlyLongSums() {
-        return remainders.isEmpty() && otherScales.length == 0;
+        return remainders.isEmpty() && otherScales.length == 0 && highParts == null;
     }
 
     @Override
@@ -104,7 +110,15 @@ final class ExactSumAccumulator implements Accumulator {
                 int start = bytes.starts()[rowIndex];
                 int length = bytes.lengths()[rowIndex];
                 int valueScale = NumericVectors.readShortScale(bytes.data(), start, length);
-                if (valueScale == NO_SCALE) {
+                if (valueScale == NO_SCALE && NumericVectors.hasTwoParts(bytes.data(), start, length)) {
+                    selectByScale(NumericVectors.readScale(bytes.data(), start))
+                            .addTwoParts(
+                                    groupIds[rowIndex],
+                                    NumericVectors.readUnscaled(
+                                            bytes.data(), start, length - NumericVectors.LOW_PART_BYTES),
+                                    NumericVectors.readLowPart(bytes.data(), start, length),
+                                    count);
+                } else if (valueScale == NO_SCALE) {
                     addToRemainder(groupIds[rowIndex], Numeric.read(bytes, rowIndex), count);
                 } else {
                     selectByScale(valueScale)
@@ -118,8 +132,23 @@ final class ExactSumAccumulator implements Accumulator {
         }
     }
 
+    private void addTwoParts(int groupId, long highPart, long lowPart, long count) {
+        if (highParts == null) {
+            highParts = createPart(scale);
+        }
+        highParts.addLong(groupId, highPart, 1, false);
+        addLong(groupId, lowPart, count, false);
+    }
+
+    private ExactSumAccumulator createPart(int partScale) {
+        ExactSumAccumulator part = new ExactSumAccumulator(false, DataType.NUMERIC, DataType.NUMERIC);
+        part.scale = partScale;
+        part.ensureCapacity(groupCount);
+        return part;
+    }
+
     private ExactSumAccumulator selectByScale(int valueScale) {
-        if (scale == NO_SCALE || scale == valueScale) {
+        if ((scale == NO_SCALE && valueScale <= DataType.MAX_LONG_PRECISION) || scale == valueScale) {
             scale = valueScale;
             remainingMagnitude = 0;
             return this;
@@ -129,9 +158,7 @@ final class ExactSumAccumulator implements Accumulator {
         }
         ExactSumAccumulator other = otherScales[valueScale];
         if (other == null) {
-            other = new ExactSumAccumulator(false, DataType.NUMERIC, DataType.NUMERIC);
-            other.scale = valueScale;
-            other.ensureCapacity(groupCount);
+            other = createPart(valueScale);
             otherScales[valueScale] = other;
         }
         return other;
@@ -290,6 +317,10 @@ final class ExactSumAccumulator implements Accumulator {
         Numeric sum = addSums(
                 cells[2 * groupId + 1] == 0 ? null : toNumeric(cells[2 * groupId]),
                 remainder == null ? null : remainder.sum);
+        Numeric highSum = highParts == null ? null : highParts.findSum(groupId);
+        if (highSum != null) {
+            sum = addSums(sum, highSum.multiply(Numeric.of(1L << (Byte.SIZE * NumericVectors.LOW_PART_BYTES))));
+        }
         for (ExactSumAccumulator other : otherScales) {
             sum = other == null ? sum : addSums(sum, other.findSum(groupId));
         }
@@ -373,7 +404,9 @@ final class ExactSumAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        long byteCount = (long) cells.length * Long.BYTES + remainders.getRetainedBytes();
+        long byteCount = (long) cells.length * Long.BYTES
+                + remainders.getRetainedBytes()
+                + (highParts == null ? 0 : highParts.getRetainedBytes());
         for (ExactSumAccumulator other : otherScales) {
             byteCount += other == null ? 0 : other.getRetainedBytes();
         }

@@ -193,6 +193,11 @@ final class ExtremumAccumulator implements Accumulator {
     }
 
     @Override
+    public ColumnVector[] convertToStates(ColumnVector[] arguments, int rowCount) {
+        return arguments;
+    }
+
+    @Override
     public ColumnVector computeResults(int firstGroupId, int count) {
         long[] values = new long[count];
         boolean[] nulls = new boolean[count];

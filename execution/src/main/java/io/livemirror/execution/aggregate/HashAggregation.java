@@ -1,6 +1,5 @@
 package io.livemirror.execution.aggregate;
 
-import java.io.Writer;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
@@ -34,10 +33,10 @@ final class HashAggregation implements BlockingOperator {
     /** Keys that fit the table would, in random order, repeat at least twice as often as this among so many groups. */
     private static final double MIN_TRIAL_REDUCTION = 0.05;
 
-/** With more groups, only one in {@link #SPARSE_SAMPLE_INTERVAL} of the batches that are output at once is hashed for the sample. */
-private static final int MAX_FULLY_SAMPLED_GROUP_COUNT = 300_000;
+    /** With more groups, only one in {@link #SPARSE_SAMPLE_INTERVAL} of the batches that are output at once is hashed for the sample. */
+    private static final int MAX_FULLY_SAMPLED_GROUP_COUNT = 300_000;
 
-private static final int SPARSE_SAMPLE_INTERVAL = 4;
+    private static final int SPARSE_SAMPLE_INTERVAL = 4;
     private static final int TRIAL_GROUP_COUNT = 6000;
 
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 20_000;
@@ -191,7 +190,7 @@ private static final int SPARSE_SAMPLE_INTERVAL = 4;
     private final class ThreadSink implements BatchSink {
         private Aggregator aggregator = new Aggregator(layout);
         private long outputRowCount;
-private int outputBatchCount;
+        private int outputBatchCount;
         private long tableRowCount;
         private boolean bypassesTable;
         private boolean isFinished;
@@ -277,10 +276,13 @@ private int outputBatchCount;
         }
 
         private void outputStates(Batch states) {
-if (earlySink != null && writer == null && ++outputBatchCount % SPARSE_SAMPLE_INTERVAL != 0 && sample.estimateDistinctCount() > MAX_FULLY_SAMPLED_GROUP_COUNT) {
-earlySink.accept(states);
-return;
-}
+            if (earlySink != null
+                    && writer == null
+                    && ++outputBatchCount % SPARSE_SAMPLE_INTERVAL != 0
+                    && sample.estimateDistinctCount() > MAX_FULLY_SAMPLED_GROUP_COUNT) {
+                earlySink.accept(states);
+                return;
+            }
             long[] hashes = partitionKeys.computeHashes(states);
             sample.addRows(hashes, hashes.length);
             outputRowCount += hashes.length;

@@ -1,6 +1,8 @@
 package io.livemirror.execution.expression;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
@@ -48,6 +50,13 @@ final class ResultMerger {
                 sourceIndexes[part.rowIndexes()[index]] = isConstant ? offset : offset + index;
             }
             concatenation.appendAll(part.values(), isConstant ? 1 : part.count());
+        }
+        if (type.kind() != TypeKind.NUMERIC
+                && concatenation.getRowCount() == parts.size()
+                && !parts.isEmpty()
+                && concatenation.build() instanceof BytesVector constants
+                && constants.nulls() == null) {
+            return new DictionaryVector(sourceIndexes, null, constants, parts.size());
         }
         return concatenation.build().select(sourceIndexes, rowCount);
     }

@@ -46,7 +46,7 @@ final class CaseFunctions {
     }
 
     /** Appends the text in the other case, eight bytes at a time, unless it has a character outside ASCII. */
-    private static boolean tryAppendAscii(byte[] data, int start, int end, char firstLetter, ResultBuffer output) {
+    private static boolean tryAppendAscii(byte[] data, int start, int end, char firstLetter, ValueBytes output) {
         byte[] target = output.reserveBytes(end - start);
         int shift = output.getLength() - start;
         long union = 0;

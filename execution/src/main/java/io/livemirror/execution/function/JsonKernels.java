@@ -170,7 +170,8 @@ final class JsonKernels {
             // An unescaped quote before a letter opens a string, so this is a key.
             // It belongs to the outer object unless other braces may surround it.
             if (data[index - 1] == BACKSLASH
-                    || (OPENING_BRACE.findFirst(data, start + 1, index) >= 0 && CLOSING_BRACE.findFirst(data, index, end - 1) >= 0)) {
+                    || (OPENING_BRACE.findFirst(data, start + 1, index) >= 0
+                            && CLOSING_BRACE.findFirst(data, index, end - 1) >= 0)) {
                 return findField(data, start, end, quotedKey, true);
             }
             int valueStart = index + label.getLength() + 1;

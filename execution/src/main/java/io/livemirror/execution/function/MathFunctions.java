@@ -4,6 +4,8 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.NumericVectors;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression.Call;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rounding, exponential, trigonometric and other mathematical functions. */
 final class MathFunctions {
+    private static final double MAX_APPROXIMATED_DIGITS = 1e11;
+    private static final double MAX_SAFE_FRACTION = 0.499;
+
     private static final double RADIANS_PER_DEGREE = 0.017453292519943295;
     private static final int MAX_FACTORIAL_ARGUMENT = 32177;
 
@@ -37,7 +42,11 @@ final class MathFunctions {
         registerExponentials(registry);
         registerTrigonometry(registry);
         registerExactFunctions(registry);
-        registry.addFunction("width_bucket(float8, float8, float8, int4) int4", MathFunctions::findDoubleBucket);
+        registry.addFunction(
+                "width_bucket(float8, float8, float8, int4) int4", row -> findDoubleBucket(row.getDouble(0), row));
+        registry.addSpecialization(
+                "width_bucket(float8, float8, float8, int4) int4",
+                (row, _) -> RowKernels.fromLongFunction(bits -> findDoubleBucket(Double.longBitsToDouble(bits), row)));
         registry.addFunction("width_bucket(numeric, numeric, numeric, int4) int4", MathFunctions::findNumericBucket);
         registry.addVolatileFunction(
                 "random() float8", _ -> ThreadLocalRandom.current().nextDouble());
@@ -105,9 +114,28 @@ final class MathFunctions {
             LongVector rounded = arguments[0] instanceof LongVector input
                             && LongArithmetic.measureBits(input.values(), rowCount) <= LongArithmetic.SAFE_BITS
                     ? Casts.roundToScale(input, rowCount, scale.intValue())
-                    : null;
+                    : tryRoundWide(arguments[0], rowCount, scale.intValue());
             return rounded != null ? rounded : general.apply(arguments, rowCount);
         };
+    }
+
+    /** Rounds by way of a double, except near a tie, where its error could matter. Returns null if a result is too large for that. */
+    private static @Nullable LongVector tryRoundWide(ColumnVector values, int rowCount, int scale) {
+        double factor = (double) Numeric.getPowerOfTen(scale);
+        long[] results = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            double scaled = values.isNull(row) ? 0 : NumericVectors.approximateValue(values, row) * factor;
+            if (!(Math.abs(scaled) < MAX_APPROXIMATED_DIGITS)) {
+                return null;
+            }
+            double rounded = Math.rint(scaled);
+            results[row] = Math.abs(scaled - rounded) < MAX_SAFE_FRACTION
+                    ? (long) rounded
+                    : Numeric.read(values, row)
+                            .round(scale, RoundingMode.HALF_UP)
+                            .toUnscaled();
+        }
+        return new LongVector(results, values.nulls(), scale);
     }
 
     private static void registerExponentials(FunctionRegistry registry) {
@@ -133,8 +161,10 @@ final class MathFunctions {
             registry.addFunction(name + "(numeric) numeric", row -> NumericMath.log(Numeric.of(10), row.getNumeric(0)));
         }
         for (String name : List.of("power", "pow", "^")) {
-            registry.addFunction(
-                    name + "(float8, float8) float8", row -> computePower(row.getDouble(0), row.getDouble(1)));
+            registry.addLongOperator(
+                    name + "(float8, float8) float8",
+                    (base, exponent) -> Double.doubleToLongBits(
+                            computePower(Double.longBitsToDouble(base), Double.longBitsToDouble(exponent))));
             registry.addFunction(
                     name + "(numeric, numeric) numeric",
                     row -> NumericMath.power(row.getNumeric(0), row.getNumeric(1)));
@@ -250,8 +280,7 @@ final class MathFunctions {
                 row.getContext());
     }
 
-    private static long findDoubleBucket(Arguments row) {
-        double value = row.getDouble(0);
+    private static long findDoubleBucket(double value, Arguments row) {
         double low = row.getDouble(1);
         double high = row.getDouble(2);
         long count = row.getLong(3);

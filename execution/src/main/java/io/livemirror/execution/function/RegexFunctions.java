@@ -247,7 +247,7 @@ final class RegexFunctions {
 
     private static byte[] replaceMatches(Arguments row, SliceKernels.Writer replacer) {
         byte[] text = row.getBytes(0);
-        ResultBuffer output = new ResultBuffer(text.length);
+        ValueBytes output = new ValueBytes(text.length);
         replacer.writeResult(text, 0, text.length, output);
         return Arrays.copyOf(output.getData(), output.getLength());
     }
@@ -279,9 +279,11 @@ final class RegexFunctions {
     }
 
     private static void appendReplacement(
-            List<ReplacementPart> replacement, RegexMatch match, byte[] data, ResultBuffer output) {
+            List<ReplacementPart> replacement, RegexMatch match, byte[] data, ValueBytes output) {
         for (ReplacementPart part : replacement) {
-            if (part.text.length > 0) {output.appendBytes(part.text);}
+            if (part.text.length > 0) {
+                output.appendBytes(part.text);
+            }
             if (part.group >= 0 && match.getStart(part.group) >= 0) {
                 output.appendRange(data, match.getStart(part.group), match.getEnd(part.group));
             }

@@ -85,17 +85,17 @@ public final class RowKernels {
     static Kernel fromSliceFunction(SliceToLongFunction function) {
         return (arguments, rowCount) -> {
             BytesVector input = Vectors.toBytes(arguments[0], rowCount);
-byte[] data = input.data();
-int[] starts = input.starts();
-int[] lengths = input.lengths();
-boolean[] nulls = input.nulls();
-long[] results = new long[rowCount];
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { if (nulls == null || !nulls[rowIndex]) {
+            byte[] data = input.data();
+            int[] starts = input.starts();
+            int[] lengths = input.lengths();
+            boolean[] nulls = input.nulls();
+            long[] results = new long[rowCount];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls == null || !nulls[rowIndex]) {
                     if (lengths[rowIndex] >= MIN_CHECKED_LENGTH) {
                         ThreadBudget.checkCancellation();
                     }
-                    results[rowIndex] =
-                            function.apply(data, starts[rowIndex], lengths[rowIndex]);
+                    results[rowIndex] = function.apply(data, starts[rowIndex], lengths[rowIndex]);
                 }
             }
             return new LongVector(results, input.nulls());

@@ -25,7 +25,7 @@ final class SliceKernels {
     /** A function whose result is a new byte string. */
     @FunctionalInterface
     interface Writer {
-        void writeResult(byte[] data, int start, int end, ResultBuffer output);
+        void writeResult(byte[] data, int start, int end, ValueBytes output);
     }
 
     private SliceKernels() {}
@@ -77,7 +77,7 @@ final class SliceKernels {
     static Kernel fromWriter(Writer writer) {
         return (arguments, rowCount) -> {
             BytesVector input = Vectors.toBytes(arguments[0], rowCount);
-            ResultBuffer output = new ResultBuffer(input.sumLengths(0, rowCount));
+            ValueBytes output = new ValueBytes(input.sumLengths(0, rowCount));
             int[] starts = new int[rowCount];
             int[] lengths = new int[rowCount];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -3,6 +3,7 @@ package io.livemirror.execution.function;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.ObjectIdentifier;
 import io.livemirror.core.type.TimeZones;
@@ -129,8 +130,40 @@ final class SystemFunctions {
     private static Kernel createExtremeKernel(Call call, EvaluationContext context) {
         ExpressionResolver.checkComparable(call.type());
         int direction = call.name().equals("greatest") ? 1 : -1;
-        return RowKernels.fromRowFunction(row -> findExtreme(row, direction), false)
+        Kernel general = RowKernels.fromRowFunction(row -> findExtreme(row, direction), false)
                 .createKernel(call, context);
+        return (arguments, rowCount) -> {
+            if (!(arguments[0] instanceof LongVector first)
+                    || !Arrays.stream(arguments)
+                            .allMatch(argument ->
+                                    argument instanceof LongVector longs && longs.scale() == first.scale())) {
+                return general.apply(arguments, rowCount);
+            }
+            long[] results = Arrays.copyOf(first.values(), rowCount);
+            boolean[] nulls = first.nulls() == null ? null : Arrays.copyOf(first.nulls(), rowCount);
+            for (int index = 1; index < arguments.length; index++) {
+                keepExtremes(call.type(), direction, (LongVector) arguments[index], results, nulls);
+            }
+            return new LongVector(results, nulls, first.scale());
+        };
+    }
+
+    private static void keepExtremes(
+            DataType type, int direction, LongVector candidates, long[] results, boolean @Nullable [] nulls) {
+        for (int row = 0; row < results.length; row++) {
+            if (candidates.isNull(row)) {
+                continue;
+            }
+            long value = candidates.values()[row];
+            if (nulls != null && nulls[row]) {
+                nulls[row] = false;
+                results[row] = value;
+            } else if (direction
+                            * Integer.signum(Long.compare(ValueOrder.toKeyLong(type, value), ValueOrder.toKeyLong(type, results[row])))
+                    > 0) {
+                results[row] = value;
+            }
+        }
     }
 
     private static @Nullable Object findExtreme(Arguments row, int direction) {

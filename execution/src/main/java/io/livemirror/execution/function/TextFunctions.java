@@ -1,7 +1,7 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
@@ -36,10 +36,8 @@ final class TextFunctions {
         registry.addKernel("||(text, text) text", (_, _) -> TextFunctions::concatenateVectors);
         registry.addFunction("||(text, anynonarray) text", row -> row.getString(0) + castToText(row, 1));
         registry.addFunction("||(anynonarray, text) text", row -> castToText(row, 0) + row.getString(1));
-        registry.addNullableFunction("concat(any...) text", row -> joinArguments(row, "", 0));
-        registry.addNullableFunction(
-                "concat_ws(text, any...) text",
-                row -> row.findValue(0) == null ? null : joinArguments(row, row.getString(0), 1));
+        registry.addNullableKernel("concat(any...) text", TextFunctions::createJoinKernel);
+        registry.addNullableKernel("concat_ws(text, any...) text", TextFunctions::createJoinKernel);
         registry.addFunction("repeat(text, int4) text", row -> repeatText(row.getString(0), row.getInt(1)));
         registry.addFunction(
                 "replace(text, text, text) text",
@@ -76,7 +74,8 @@ final class TextFunctions {
 
     private static void registerMeasures(FunctionRegistry registry) {
         for (String name : List.of("length", "char_length", "character_length")) {
-            registry.addKernel(name + "(text) int4", (_, _) -> RowKernels.fromSliceFunction(SubstringSearch::countCodePoints));
+            registry.addKernel(
+                    name + "(text) int4", (_, _) -> RowKernels.fromSliceFunction(SubstringSearch::countCodePoints));
             registry.addFunction(
                     name + "(bpchar) int4", row -> countCodePoints(TypeModifiers.removePadding(row.getString(0))));
         }
@@ -225,6 +224,50 @@ final class TextFunctions {
     static String castToText(Arguments row, int index) {
         return (String) Objects.requireNonNull(
                 Casts.convertValue(row.getType(index), DataType.TEXT, row.getValue(index), true, row.getContext()));
+    }
+
+    private static Kernel createJoinKernel(Call call, EvaluationContext context) {
+        int firstIndex = call.name().equals("concat") ? 0 : 1;
+        if (call.arguments().stream()
+                .map(argument -> argument.type().kind())
+                .allMatch(kind -> kind == TypeKind.TEXT || kind == TypeKind.VARCHAR || kind.isInteger())) {
+            return (arguments, rowCount) -> joinVectors(arguments, rowCount, firstIndex);
+        }
+        return RowKernels.fromRowFunction(
+                        row -> firstIndex == 0
+                                ? joinArguments(row, "", 0)
+                                : row.findValue(0) == null ? null : joinArguments(row, row.getString(0), 1),
+                        false)
+                .createKernel(call, context);
+    }
+
+    /** Joins the text and integer arguments from {@code firstIndex} that are not null. If that is 1, the first is their separator. */
+    private static BytesVector joinVectors(ColumnVector[] arguments, int rowCount, int firstIndex) {
+        BytesVector[] inputs = Arrays.stream(arguments)
+                .map(argument -> Vectors.toBytes(
+                        argument instanceof LongVector
+                                ? NumberTextKernels.formatIntegers(new ColumnVector[] {argument}, rowCount)
+                                : argument,
+                        rowCount))
+                .toArray(BytesVector[]::new);
+        ValueBytes output = new ValueBytes((long) Long.BYTES * rowCount * inputs.length);
+        int[] starts = new int[rowCount];
+        int[] lengths = new int[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            starts[rowIndex] = output.getLength();
+            boolean needsSeparator = false;
+            for (int index = firstIndex; index < inputs.length; index++) {
+                if (!inputs[index].isNull(rowIndex)) {
+                    if (needsSeparator) {
+                        output.appendValue(inputs[0], rowIndex);
+                    }
+                    output.appendValue(inputs[index], rowIndex);
+                    needsSeparator = firstIndex > 0;
+                }
+            }
+            lengths[rowIndex] = output.getLength() - starts[rowIndex];
+        }
+        return new BytesVector(output.getData(), starts, lengths, firstIndex > 0 ? inputs[0].nulls() : null);
     }
 
     private static String joinArguments(Arguments row, String separator, int firstIndex) {

@@ -1,9 +1,9 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.encoding.ByteArrays;
 import static io.livemirror.execution.function.SliceKernels.packSlice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.type.Utf8;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.List;
 /** The common string functions on UTF-8 bytes, for calls in which only the first argument varies. */
 final class TextKernels {
     private static final long EMPTY_SLICE = 0;
-private static final int MAX_BUFFERED_OCCURRENCES = 64;
+    private static final int MAX_BUFFERED_OCCURRENCES = 64;
 
     private TextKernels() {}
 
@@ -20,13 +20,21 @@ private static final int MAX_BUFFERED_OCCURRENCES = 64;
         registry.addSpecialization("split_part(text, text, int4) text", (row, general) -> {
             SubstringSearch separator = new SubstringSearch(row.getString(1));
             int position = row.getInt(2);
-if (position > 0 && position <= MAX_BUFFERED_OCCURRENCES && separator.getLength() > 0) {
-int[] separatorStarts = new int[position];
-return SliceKernels.fromSlicer((data, start, end) -> {
-int count = separator.findSeveral(data, start, end, separatorStarts);
-return count < position - 1 ? EMPTY_SLICE : packSlice(position == 1 ? start : separatorStarts[position - 2] + separator.getLength(), count < position ? end : separatorStarts[position - 1]);
-}, general);
-}
+            if (position > 0 && position <= MAX_BUFFERED_OCCURRENCES && separator.getLength() > 0) {
+                int[] separatorStarts = new int[position];
+                return SliceKernels.fromSlicer(
+                        (data, start, end) -> {
+                            int count = separator.findSeveral(data, start, end, separatorStarts);
+                            return count < position - 1
+                                    ? EMPTY_SLICE
+                                    : packSlice(
+                                            position == 1
+                                                    ? start
+                                                    : separatorStarts[position - 2] + separator.getLength(),
+                                            count < position ? end : separatorStarts[position - 1]);
+                        },
+                        general);
+            }
             return position == 0 || separator.getLength() == 0
                     ? general
                     : SliceKernels.fromSlicer(
@@ -123,36 +131,46 @@ return count < position - 1 ? EMPTY_SLICE : packSlice(position == 1 ? start : se
     private static Kernel createReplaceKernel(Arguments row, Kernel general) {
         SubstringSearch target = new SubstringSearch(row.getString(1));
         int replacementLength = row.getBytes(2).length;
-byte[] replacement = Arrays.copyOf(row.getBytes(2), replacementLength + ByteArrays.COPY_PADDING);
-return target.getLength() == 0 ? general : SliceKernels.fromWriter(writeParts(target, (data, start, end, output) -> {
-output.appendRange(data, start, end);
-output.appendRange(replacement, 0, replacementLength);
-}, (data, start, end, output) -> output.appendRange(data, start, end)));
+        byte[] replacement = Arrays.copyOf(row.getBytes(2), replacementLength + ByteArrays.COPY_PADDING);
+        return target.getLength() == 0
+                ? general
+                : SliceKernels.fromWriter(writeParts(
+                        target,
+                        (data, start, end, output) -> {
+                            output.appendRange(data, start, end);
+                            output.appendRange(replacement, 0, replacementLength);
+                        },
+                        (data, start, end, output) -> output.appendRange(data, start, end)));
     }
 
     private static Kernel createSplitKernel(Arguments row, Kernel general) {
         SubstringSearch separator = new SubstringSearch(row.getString(1));
-SliceKernels.Writer element = (data, start, end, output) -> output.appendElement(data, start, end);
-SliceKernels.Writer elements = writeParts(separator, element, element);
-return separator.getLength() == 0 ? general : SliceKernels.fromWriter((data, start, end, output) -> {
-if (start < end) {elements.writeResult(data, start, end, output);}
-});
-}
+        SliceKernels.Writer element = (data, start, end, output) -> output.appendElement(data, start, end);
+        SliceKernels.Writer elements = writeParts(separator, element, element);
+        return separator.getLength() == 0
+                ? general
+                : SliceKernels.fromWriter((data, start, end, output) -> {
+                    if (start < end) {
+                        elements.writeResult(data, start, end, output);
+                    }
+                });
+    }
 
-/** Returns a writer that passes on each part that a separator follows, and then the last part. */
-private static SliceKernels.Writer writeParts(SubstringSearch separator, SliceKernels.Writer leadingPart, SliceKernels.Writer lastPart) {
-int[] separatorStarts = new int[MAX_BUFFERED_OCCURRENCES];
-return (data, start, end, output) -> {
-int partStart = start;
-int count;
-do {
-count = separator.findSeveral(data, partStart, end, separatorStarts);
-for (int index = 0; index < count; index++) {
-leadingPart.writeResult(data, partStart, separatorStarts[index], output);
-partStart = separatorStarts[index] + separator.getLength();
-}
-} while (count == separatorStarts.length);
-lastPart.writeResult(data, partStart, end, output);
-};
-}
+    /** Returns a writer that passes on each part that a separator follows, and then the last part. */
+    private static SliceKernels.Writer writeParts(
+            SubstringSearch separator, SliceKernels.Writer leadingPart, SliceKernels.Writer lastPart) {
+        int[] separatorStarts = new int[MAX_BUFFERED_OCCURRENCES];
+        return (data, start, end, output) -> {
+            int partStart = start;
+            int count;
+            do {
+                count = separator.findSeveral(data, partStart, end, separatorStarts);
+                for (int index = 0; index < count; index++) {
+                    leadingPart.writeResult(data, partStart, separatorStarts[index], output);
+                    partStart = separatorStarts[index] + separator.getLength();
+                }
+            } while (count == separatorStarts.length);
+            lastPart.writeResult(data, partStart, end, output);
+        };
+    }
 }

@@ -102,10 +102,26 @@ public final class PartitionedRows implements AutoCloseable {
 
     /** Passes the rows of a partition to {@code consumer}, once all writers have finished. */
     public void readPartition(int partitionIndex, Consumer<Batch> consumer) {
+        readBlocks(blocks, partitionIndex, consumer);
+        readSpilledRows(partitionIndex, consumer);
+    }
+
+    /** Returns the rows of a large partition for several threads. */
+    public MorselSource getMorsels(int partitionIndex) {
+        return MorselSource.ofReader(blocks.size() + 1, (index, sink) -> {
+            if (index == 0) {
+                readSpilledRows(partitionIndex, sink::accept);
+            } else {
+                readBlocks(blocks.subList(index - 1, index), partitionIndex, sink::accept);
+            }
+        });
+    }
+
+    private void readBlocks(List<Block> selectedBlocks, int partitionIndex, Consumer<Batch> consumer) {
         List<Slice> slices = new ArrayList<>();
         int rowCount = 0;
         long byteCount = 0;
-        for (Block block : blocks) {
+        for (Block block : selectedBlocks) {
             int start = block.starts[partitionIndex];
             int count = block.starts[partitionIndex + 1] - start;
             for (int offset = 0; offset < count; offset += Batch.TARGET_ROW_COUNT) {
@@ -127,6 +143,9 @@ public final class PartitionedRows implements AutoCloseable {
         if (rowCount > 0) {
             outputSlices(slices, consumer);
         }
+    }
+
+    private void readSpilledRows(int partitionIndex, Consumer<Batch> consumer) {
         partitions[partitionIndex].spilledBatchIndexes.forEachInt(batchIndex -> {
             context.yieldToScheduler();
             consumer.accept(getSpillFile().readBatch(batchIndex));
@@ -218,7 +237,7 @@ public final class PartitionedRows implements AutoCloseable {
             }
             byte[] indexes = partitionIndexes;
             // Hash tables use the lower half, which must stay random within a partition.
-int shift = Integer.SIZE + level * MAX_PARTITION_BITS;
+            int shift = Integer.SIZE + level * MAX_PARTITION_BITS;
             int mask = partitions.length - 1;
             for (int row = 0; row < batch.rowCount(); row++) {
                 indexes[firstRow + row] = (byte) ((hashes[row] >>> shift) & mask);

@@ -18,10 +18,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class QueryScheduler implements AutoCloseable {
     private static final int MIN_SLOT_DIVISOR = 8;
-/** Less replay than this needs no idle core. Throttling for it would only make nodes that share a machine yield to each other's scans. */
-private static final double MIN_PROTECTED_REPLAY_CORES = 0.05;
+    /** Less replay than this needs no idle core. Throttling for it would only make nodes that share a machine yield to each other's scans. */
+    private static final double MIN_PROTECTED_REPLAY_CORES = 0.05;
 
-private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The threads that are in {@link QueryTask#waitForConsumer}. */
     final AtomicInteger suspendedThreadCount = new AtomicInteger();
@@ -37,8 +37,8 @@ private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final int slotCount;
     private final IdleCores idleCores = new IdleCores();
-private long previousReplayCpuNanos;
-private long idleReplayNanos;
+    private long previousReplayCpuNanos;
+    private long idleReplayNanos;
     private long adjustedNanos = System.nanoTime();
     private final AtomicInteger createdThreadCount = new AtomicInteger();
     // A new thread inherits the OS priority of the thread that starts it, and starting one must not stall a network
@@ -75,13 +75,15 @@ private long idleReplayNanos;
         long elapsedNanos = System.nanoTime() - adjustedNanos;
         adjustedNanos += elapsedNanos;
         double idleFraction = idleCores.measureIdleFraction(elapsedNanos);
-boolean isReplaying = replayCpuNanos - previousReplayCpuNanos > MIN_PROTECTED_REPLAY_CORES * (double) elapsedNanos;
-previousReplayCpuNanos = replayCpuNanos;
-idleReplayNanos = isReplaying ? 0 : idleReplayNanos + elapsedNanos;
-for (SlotPool pool : List.of(foreground, background)) {
-int throttledCount = pool.throttle.computeSlotCount(pool.getSlotCount(), elapsedNanos, idleFraction);
-pool.setSlotCount(pool == background && idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
-}
+        boolean isReplaying =
+                replayCpuNanos - previousReplayCpuNanos > MIN_PROTECTED_REPLAY_CORES * (double) elapsedNanos;
+        previousReplayCpuNanos = replayCpuNanos;
+        idleReplayNanos = isReplaying ? 0 : idleReplayNanos + elapsedNanos;
+        for (SlotPool pool : List.of(foreground, background)) {
+            int throttledCount = pool.throttle.computeSlotCount(pool.getSlotCount(), elapsedNanos, idleFraction);
+            pool.setSlotCount(
+                    pool == background && idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
+        }
     }
 
     /** Ends idle threads, and the others when their work is done. */

@@ -1,7 +1,7 @@
 package io.livemirror.log.loop;
 
-import java.lang.management.ManagementFactory;
 import io.livemirror.core.libc.TimeSlice;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -66,8 +66,12 @@ public final class BatchingPool implements Executor, AutoCloseable {
         return targetWaitNanos;
     }
 
-/** Returns the CPU time of all threads so far. */
-public long getCpuNanos() { return workers.stream().mapToLong(worker -> ManagementFactory.getThreadMXBean().getThreadCpuTime(worker.thread.threadId())).sum(); }
+    /** Returns the CPU time of all threads so far. */
+    public long getCpuNanos() {
+        return workers.stream()
+                .mapToLong(worker -> ManagementFactory.getThreadMXBean().getThreadCpuTime(worker.thread.threadId()))
+                .sum();
+    }
 
     /** Stops the threads once the queue is empty. */
     @Override

@@ -1,7 +1,7 @@
 package io.livemirror.execution.function.regex;
 
-import io.livemirror.core.type.Utf8;
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.type.Utf8;
 import io.livemirror.execution.function.regex.RegexNode.Alternation;
 import io.livemirror.execution.function.regex.RegexNode.Group;
 import io.livemirror.execution.function.regex.RegexNode.Preference;
@@ -45,7 +45,11 @@ final class GroupAssigner {
             }
             BitSet offsets = first.findAllEnds(start, end);
             offsets.and(reversedRest.findAllEnds(end, start));
-            return start + (prefersShortest ? offsets.nextSetBit(allowsEmptyFirst ? 0 : Utf8.skipCodePoints(input.data, start, end, 1) - start) : offsets.length() - 1);
+            return start
+                    + (prefersShortest
+                            ? offsets.nextSetBit(
+                                    allowsEmptyFirst ? 0 : Utf8.skipCodePoints(input.data, start, end, 1) - start)
+                            : offsets.length() - 1);
         }
     }
 

@@ -34,7 +34,7 @@ final class LazyDfa {
     private static final int IS_WIDE_LOOP = 8;
     private static final int TESTS_START = 16;
     private static final int TESTS_END = 32;
-private static final int IGNORES_INPUT = 64;
+    private static final int IGNORES_INPUT = 64;
 
     /** At this size all states are discarded. */
     private static final int MAX_CACHED_BYTES = 2 << 20;
@@ -118,7 +118,9 @@ private static final int IGNORES_INPUT = 64;
             if ((flags & IS_ACCEPTING) != 0 && prefersShortest) {
                 return position;
             }
-if ((flags & IGNORES_INPUT) != 0) {position = limit;} else if ((flags & IS_WIDE_LOOP) != 0) {
+            if ((flags & IGNORES_INPUT) != 0) {
+                position = limit;
+            } else if ((flags & IS_WIDE_LOOP) != 0) {
                 // No lookup here depends on the one before, so they overlap.
                 while (position != limit && transitions[state + (data[position + readOffset] & 0xFF)] == -state) {
                     position += step;
@@ -233,7 +235,8 @@ if ((flags & IGNORES_INPUT) != 0) {position = limit;} else if ((flags & IS_WIDE_
         table[state + FLAGS] = (set.length == 0 ? IS_DEAD : set[0] == Nfa.ACCEPTING ? IS_ACCEPTING : 0)
                 | (assertion == null ? 0 : HAS_ASSERTION)
                 | (assertion instanceof Anchor anchor ? (anchor.isStart() ? TESTS_START : TESTS_END) : 0)
-                | (getNfa().isInWideLoop(set) ? IS_WIDE_LOOP : 0) | (getNfa().ignoresInput(set, startsAnywhere) ? IGNORES_INPUT : 0);
+                | (getNfa().isInWideLoop(set) ? IS_WIDE_LOOP : 0)
+                | (getNfa().ignoresInput(set, startsAnywhere) ? IGNORES_INPUT : 0);
         return state;
     }
 

@@ -191,10 +191,13 @@ final class Nfa {
         return false;
     }
 
-/** Returns whether every character leads from {@code set} back to it. */
-boolean ignoresInput(int[] set, boolean restarts) {
-return Arrays.stream(set).noneMatch(index -> states.get(index).atom instanceof CharacterSet characters && !characters.equals(CharacterSet.ANY)) && Arrays.equals(readCharacter(set, 'a', restarts), set);
-}
+    /** Returns whether every character leads from {@code set} back to it. */
+    boolean ignoresInput(int[] set, boolean restarts) {
+        return Arrays.stream(set)
+                        .noneMatch(index -> states.get(index).atom instanceof CharacterSet characters
+                                && !characters.equals(CharacterSet.ANY))
+                && Arrays.equals(readCharacter(set, 'a', restarts), set);
+    }
 
     private int addState(@Nullable RegexNode atom, int next, int alternative) {
         if (states.size() == MAX_STATE_COUNT) {

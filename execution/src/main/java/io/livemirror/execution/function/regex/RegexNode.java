@@ -23,7 +23,7 @@ sealed interface RegexNode {
     /** {@code literal} is the only member, or the lower case of a letter whose two ASCII cases are the members. */
     record CharacterSet(IntPredicate members, int literal) implements RegexNode {
         static final int NO_LITERAL = -1;
-static final CharacterSet ANY = new CharacterSet(_ -> true);
+        static final CharacterSet ANY = new CharacterSet(_ -> true);
 
         CharacterSet(IntPredicate members) {
             this(members, NO_LITERAL);

@@ -38,7 +38,7 @@ final class JoinTable {
 
     private final JoinDefinition definition;
     private final @Nullable BytesVector[] dictionaries;
-private final @Nullable RepeatedStrings[] repeatedStrings;
+    private final @Nullable RepeatedStrings[] repeatedStrings;
 
     JoinTable(JoinDefinition definition, Batch rows, OperatorContext context) {
         this.definition = definition;
@@ -67,11 +67,16 @@ private final @Nullable RepeatedStrings[] repeatedStrings;
             unknownRowIndex = null;
         }
         dictionaries = new BytesVector[rows.columns().length];
-repeatedStrings = new RepeatedStrings[dictionaries.length];
-for (int column = 0; column < dictionaries.length && rowCount <= RepeatedStrings.MAX_ROW_COUNT; column++) {
-if (rows.columns()[column] instanceof BytesVector bytes && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC) {
-if (rowCount > MAX_DICTIONARY_ROWS) {repeatedStrings[column] = new RepeatedStrings(bytes, rowCount);} else if (bytes.nulls() == null) {dictionaries[column] = bytes;}
-}
+        repeatedStrings = new RepeatedStrings[dictionaries.length];
+        for (int column = 0; column < dictionaries.length && rowCount <= RepeatedStrings.MAX_ROW_COUNT; column++) {
+            if (rows.columns()[column] instanceof BytesVector bytes
+                    && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC) {
+                if (rowCount > MAX_DICTIONARY_ROWS) {
+                    repeatedStrings[column] = new RepeatedStrings(bytes, rowCount);
+                } else if (bytes.nulls() == null) {
+                    dictionaries[column] = bytes;
+                }
+            }
         }
     }
 
@@ -83,8 +88,10 @@ if (rowCount > MAX_DICTIONARY_ROWS) {repeatedStrings[column] = new RepeatedStrin
     }
 
     ColumnVector selectColumn(int column, int[] buildRows, int count) {
-RepeatedStrings strings = repeatedStrings[column];
-if (strings != null) {return strings.selectRows(buildRows, count);}
+        RepeatedStrings strings = repeatedStrings[column];
+        if (strings != null) {
+            return strings.selectRows(buildRows, count);
+        }
         BytesVector dictionary = dictionaries[column];
         return dictionary == null
                 ? rows.columns()[column].select(buildRows, count)

@@ -1,14 +1,15 @@
 package io.livemirror.execution.operator.join;
 
-import io.livemirror.execution.operator.SplittingSink;
-import io.livemirror.core.thread.ThreadBudget;
-import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.BytesVector;
-import io.livemirror.core.vector.Vectors;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.DictionaryVector;
-import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.core.encoding.StringInterner;
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.SplittingSink;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * A string column of a join table that becomes dictionary codes once it has been read often, if it has few distinct values.
  * Consumers then work once per value, as they do above a scan. Thread-safe.
@@ -45,7 +46,8 @@ final class RepeatedStrings {
             int count = Math.min(batchCodes.length, rowCount - start);
             ColumnVector batch = strings.select(Vectors.createRange(start, count), count);
             if (interner.getSize() > Math.min(MAX_DISTINCT_COUNT, rowCount / 4)
-                    || interner.getDataSize() + Vectors.measureVector(batch, count) > SplittingSink.TARGET_BATCH_BYTES) {
+                    || interner.getDataSize() + Vectors.measureVector(batch, count)
+                            > SplittingSink.TARGET_BATCH_BYTES) {
                 return strings;
             }
             interner.internRows(batch, count, batchCodes);
@@ -54,6 +56,9 @@ final class RepeatedStrings {
             }
             ThreadBudget.checkCancellation();
         }
-        return interner.getSize() == 0 ? strings : new DictionaryVector(codes, strings.nulls(), interner.getDictionary().values(), interner.getSize());
+        return interner.getSize() == 0
+                ? strings
+                : new DictionaryVector(
+                        codes, strings.nulls(), interner.getDictionary().values(), interner.getSize());
     }
 }

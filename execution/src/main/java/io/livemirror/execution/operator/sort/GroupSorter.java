@@ -25,6 +25,9 @@ public final class GroupSorter {
     /** A larger partition, which frequent keys cause, goes through the parallel, external sort. */
     private static final long MAX_PARTITION_BYTES = 64 << 20;
 
+    private static final long MIN_DOMINANT_BYTES = 4 << 20;
+    private static final int MAX_DOMINANT_COUNT = 8;
+
     private final List<DataType> inputTypes;
     private final int groupKeyCount;
     private final OperatorContext context;
@@ -59,11 +62,15 @@ public final class GroupSorter {
         boolean[] isSorted = new boolean[partitionCount];
         if (IntStream.range(0, partitionCount).mapToLong(rows::getRowCount).sum() >= MIN_PARTITIONED_ROW_COUNT) {
             List<Integer> indexes = rows.listPartitionsBySize();
+            long maxSerialBytes = Math.max(
+                    MIN_DOMINANT_BYTES,
+                    indexes.stream().mapToLong(rows::estimateBytes).sum()
+                            / Math.min(context.getParallelism(), MAX_DOMINANT_COUNT));
             context.runPipeline(
                     MorselSource.ofReader(
                             indexes.size(),
-                            (rank, sink) ->
-                                    isSorted[indexes.get(rank)] = trySortPartition(rows, indexes.get(rank), sink)),
+                            (rank, sink) -> isSorted[indexes.get(rank)] =
+                                    trySortPartition(rows, indexes.get(rank), maxSerialBytes, sink)),
                     sinks);
         }
         List<Integer> remaining = rows.listPartitionsBySize().stream()
@@ -83,9 +90,18 @@ public final class GroupSorter {
         sinks.finishSinks(context);
     }
 
-    private boolean trySortPartition(PartitionedRows rows, int partitionIndex, BatchSink sink) {
+    private boolean trySortPartition(PartitionedRows rows, int partitionIndex, long maxSerialBytes, BatchSink sink) {
         long byteCount = rows.estimateBytes(partitionIndex);
         long rowCount = rows.getRowCount(partitionIndex);
+        if (byteCount > maxSerialBytes) {
+            // One thread would still sort this partition long after the others have finished.
+            new SortOperator(inputTypes, getOrder().getKeys(), SortOperator.NO_LIMIT, context)
+                    .produceGroups(
+                            (_, sinks) -> context.runPipeline(rows.getMorsels(partitionIndex), sinks),
+                            0,
+                            new SinkPool(() -> sink));
+            return true;
+        }
         try (MemoryReservation reservation = context.createReservation()) {
             // The keys and the doubling of the builder can each take as much as the rows.
             if (byteCount > MAX_PARTITION_BYTES

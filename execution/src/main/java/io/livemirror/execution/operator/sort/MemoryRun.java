@@ -13,7 +13,7 @@ record MemoryRun(RowReader reader, int start, int end, long bytesPerRow) {
 
     /** Sorts a batch from a {@link BatchBuilder}, and keeps at most {@code rowLimit} rows. The run shares its arrays. */
     static MemoryRun sortBatch(SortOrder order, Batch rows, long rowLimit, OperatorContext context) {
-        return ofPermutation(rows, RowSorter.sortRows(order, rows, context), rowLimit);
+        return ofPermutation(rows, RowSorter.sortRows(order, rows, context::yieldToScheduler), rowLimit);
     }
 
     static MemoryRun ofPermutation(Batch rows, int[] sortedRows, long rowLimit) {

@@ -5,7 +5,6 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
-import io.livemirror.execution.operator.OperatorContext;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -15,7 +14,7 @@ import java.util.Arrays;
  * A stable in-memory sort. It radix-sorts a 64-bit prefix of the first key, then each run of equal prefixes by the next
  * prefix or key, so that only long common prefixes reach the comparator.
  */
-final class RowSorter {
+public final class RowSorter {
     /** The bytes per row that a sort needs beside the rows. */
     static final int WORKING_BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
 
@@ -27,14 +26,14 @@ final class RowSorter {
 
     private final SortOrder order;
     private final ColumnVector[] keys;
-    private final OperatorContext context;
+    private final Runnable yielder;
     private final int[] rows;
     private final long[] prefixes;
     private final RadixSorter prefixSorter;
 
-    private RowSorter(SortOrder order, Batch extended, OperatorContext context) {
+    private RowSorter(SortOrder order, Batch extended, Runnable yielder) {
         this.order = order;
-        this.context = context;
+        this.yielder = yielder;
         keys = order.getKeyVectors(extended);
         rows = Vectors.createRange(0, extended.rowCount());
         prefixes = new long[rows.length];
@@ -42,8 +41,8 @@ final class RowSorter {
     }
 
     /** Returns the row indexes of a batch from a {@link BatchBuilder} in sorted order. */
-    static int[] sortRows(SortOrder order, Batch extended, OperatorContext context) {
-        RowSorter sorter = new RowSorter(order, extended, context);
+    public static int[] sortRows(SortOrder order, Batch extended, Runnable yielder) {
+        RowSorter sorter = new RowSorter(order, extended, yielder);
         sorter.sortRange(0, extended.rowCount(), 0, 0);
         return sorter.rows;
     }
@@ -82,7 +81,7 @@ final class RowSorter {
                             : readPrefix((BytesVector) key, rows[index], byteOffset));
         }
         if (end - start >= MIN_YIELDING_ROWS) {
-            context.yieldToScheduler();
+            yielder.run();
         }
         prefixSorter.sortRange(start, end);
         if (key instanceof LongVector && keyIndex == keys.length - 1) {

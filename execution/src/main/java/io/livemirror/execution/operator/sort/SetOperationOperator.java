@@ -30,7 +30,7 @@ public final class SetOperationOperator {
 
     private final SetOperation node;
     private final List<DataType> types;
-    private final SortOperator sort;
+    private final GroupSorter sort;
 
     public SetOperationOperator(SetOperation node, OperatorContext context) {
         this.node = node;
@@ -38,8 +38,8 @@ public final class SetOperationOperator {
         List<SortKey> keys = IntStream.rangeClosed(0, types.size())
                 .mapToObj(column -> new SortKey(column, false, false))
                 .toList();
-        sort = new SortOperator(
-                PlanNodes.concatenateTypes(types, List.of(DataType.BIGINT)), keys, SortOperator.NO_LIMIT, context);
+        sort = new GroupSorter(
+                PlanNodes.concatenateTypes(types, List.of(DataType.BIGINT)), keys, types.size(), context);
     }
 
     public void produceRows(RowProducer left, RowProducer right, Supplier<BatchSink> sinkFactory) {
@@ -48,7 +48,6 @@ public final class SetOperationOperator {
                     left.produceRows(List.of(), appendSide(sortSinks, LEFT_SIDE));
                     right.produceRows(List.of(), appendSide(sortSinks, RIGHT_SIDE));
                 },
-                types.size(),
                 () -> new CountingSink(sinkFactory.get()));
     }
 

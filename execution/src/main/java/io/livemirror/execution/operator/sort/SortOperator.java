@@ -199,7 +199,7 @@ public final class SortOperator {
         public void finish() {
             if (rows.getRowCount() > 0 && rows.getRetainedBytes() <= RowBuffer.UNRESERVED_BYTES) {
                 Batch batch = rows.build();
-                int[] sortedRows = RowSorter.sortRows(order, batch, context);
+                int[] sortedRows = RowSorter.sortRows(order, batch, context::yieldToScheduler);
                 memoryRuns.add(new IndexedRun(
                         MemoryRun.ofPermutation(batch, sortedRows, rowLimit),
                         order.getKeyVectors(IndexedRun.selectIndexRows(batch, sortedRows))));
@@ -217,7 +217,7 @@ public final class SortOperator {
             if (batch.rowCount() == 0) {
                 return;
             }
-            int[] sortedRows = RowSorter.sortRows(order, batch, context);
+            int[] sortedRows = RowSorter.sortRows(order, batch, context::yieldToScheduler);
             MemoryRun run = MemoryRun.ofPermutation(batch, sortedRows, rowLimit);
             Batch indexRows = IndexedRun.selectIndexRows(batch, sortedRows);
             MemoryReservation runReservation = context.createReservation();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and a tree of whole pages for those between.
  */
 final class FrameAggregator implements AutoCloseable {
-    private static final int MAX_NARROW_FRAME_ROWS = 128;
+    static final int MAX_NARROW_FRAME_ROWS = 128;
     private static final int MAX_CACHED_TREE_COUNT = 8;
 
     private final AggregateCall call;

@@ -30,7 +30,10 @@ record SlidingAggregates(AggregateCall call, Batch rows, int[] starts, int[] end
         }
         return switch (call.functionName()) {
             case "count" -> countRows();
-            case "sum", "avg" -> trySumRows(accumulatorFactory);
+            case "sum", "avg" ->
+                call.resultType().kind() == TypeKind.DOUBLE
+                        ? trySumDoubles(accumulatorFactory)
+                        : trySumRows(accumulatorFactory);
             case "min", "max" -> tryFindExtrema(call.functionName().equals("max") ? 1 : -1);
             default -> null;
         };
@@ -51,12 +54,39 @@ record SlidingAggregates(AggregateCall call, Batch rows, int[] starts, int[] end
                         > MAX_SUM_BITS) {
             return null;
         }
+        return computeResults(new LongVector(sumFrames(values.values()), null, values.scale()), accumulatorFactory);
+    }
+
+    /** Adds in order, as PostgreSQL does, and continues the previous sum if the frame only grew. It gives up on wide moving frames. */
+    private @Nullable ColumnVector trySumDoubles(Supplier<Accumulator> accumulatorFactory) {
+        long[] values = ((LongVector) getArgument()).values();
+        boolean[] isIgnored = findIgnoredRows();
+        long[] sums = new long[rows.rowCount()];
+        long additionCount = 0;
+        double sum = 0;
+        int nextRow = 0;
+        for (int row = 0; row < sums.length; row++) {
+            if (row == 0 || starts[row] != starts[row - 1] || ends[row] < nextRow) {
+                sum = -0.0;
+                nextRow = starts[row];
+            }
+            for (; nextRow < ends[row]; nextRow++, additionCount++) {
+                sum += isIgnored != null && isIgnored[nextRow] ? -0.0 : Double.longBitsToDouble(values[nextRow]);
+            }
+            if (!Double.isFinite(sum)
+                    || additionCount > (long) FrameAggregator.MAX_NARROW_FRAME_ROWS * row + sums.length) {
+                return null;
+            }
+            sums[row] = Double.doubleToRawLongBits(sum);
+        }
+        return computeResults(new LongVector(sums, null), accumulatorFactory);
+    }
+
+    private ColumnVector computeResults(LongVector sums, Supplier<Accumulator> accumulatorFactory) {
+        int rowCount = rows.rowCount();
         Accumulator accumulator = accumulatorFactory.get();
         accumulator.ensureCapacity(rowCount);
-        accumulator.mergeStates(
-                Vectors.createRange(0, rowCount),
-                new ColumnVector[] {new LongVector(sumFrames(values.values()), null, values.scale()), countRows()},
-                rowCount);
+        accumulator.mergeStates(Vectors.createRange(0, rowCount), new ColumnVector[] {sums, countRows()}, rowCount);
         return accumulator.computeResults(0, rowCount);
     }
 

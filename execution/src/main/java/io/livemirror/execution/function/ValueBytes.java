@@ -2,24 +2,25 @@ package io.livemirror.execution.function;
 
 import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.BytesVector;
 import java.util.Arrays;
 
 /** The growing bytes of one vector of computed strings. Each growth is reserved first. */
-final class ResultBuffer {
+public final class ValueBytes {
     private static final int MAX_INITIAL_BYTES = 1 << 20;
 
     private byte[] data;
     private int length;
 
-    ResultBuffer(long expectedLength) {
+    public ValueBytes(long expectedLength) {
         data = new byte[(int) Math.min(expectedLength, MAX_INITIAL_BYTES) + ByteArrays.COPY_PADDING];
     }
 
-    byte[] getData() {
+    public byte[] getData() {
         return data;
     }
 
-    int getLength() {
+    public int getLength() {
         return length;
     }
 
@@ -30,6 +31,10 @@ final class ResultBuffer {
     void appendRange(byte[] source, int start, int end) {
         ByteArrays.copyPadded(source, start, reserveBytes(end - start), length, end - start);
         length += end - start;
+    }
+
+    public void appendValue(BytesVector source, int rowIndex) {
+        appendRange(source.data(), source.starts()[rowIndex], source.starts()[rowIndex] + source.lengths()[rowIndex]);
     }
 
     void appendBytes(byte[] source) {
