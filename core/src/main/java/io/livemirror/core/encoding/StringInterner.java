@@ -14,6 +14,8 @@ public final class StringInterner {
     public static final int NULL_CODE = -1;
     /** With fewer entries the table stays small, instead of having room for a whole batch of new strings. */
     private static final int MIN_BATCHED_SIZE = 1024;
+    /** Replaces the hash of a row, which never has this bit. */
+    private static final long NEW_ROW = Long.MIN_VALUE;
 
     private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
@@ -120,7 +122,7 @@ public final class StringInterner {
         }
         long[] rowHashes = hashes;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            rowHashes[rowIndex] = KeyHashes.hashBytes(data, starts[rowIndex], lengths[rowIndex]);
+            rowHashes[rowIndex] = KeyHashes.hashBytes(data, starts[rowIndex], lengths[rowIndex]) & ~NEW_ROW;
         }
         while (2L * (getSize() + rowCount) > slots.length) {
             slots = HashSlots.growSlots(slots);
@@ -130,7 +132,18 @@ public final class StringInterner {
         byte[] entryData = values.data();
         int[] entryStarts = values.starts();
         int[] entryLengths = values.lengths();
-        for (int rowIndex = 0; newCount < rowCount && rowIndex < rowCount; rowIndex++) {
+        // The row that created an entry needs no comparison with it.
+        for (int index = 0; index < newCount; index++) {
+            rowHashes[newRows[index]] = NEW_ROW;
+        }
+        int[] oldRows = newRows;
+        int oldCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            oldRows[oldCount] = rowIndex;
+            oldCount += (int) (~rowHashes[rowIndex] >>> (Long.SIZE - 1));
+        }
+        for (int index = 0; index < oldCount; index++) {
+            int rowIndex = oldRows[index];
             int code = codes[rowIndex];
             if (entryLengths[code] != lengths[rowIndex]
                     || !ByteArrays.areEqual(entryData, entryStarts[code], data, starts[rowIndex], lengths[rowIndex])) {
@@ -188,13 +201,27 @@ public final class StringInterner {
             codes[rowIndex] = code;
             missing |= code;
         }
-        for (int rowIndex = 0; missing < 0 && rowIndex < rowCount; rowIndex++) {
-            int inputCode = inputCodes[rowIndex];
-            if (translation[inputCode] == 0) {
-                translation[inputCode] =
-                        1 + internValue(input.data(), input.starts()[inputCode], input.lengths()[inputCode]);
+        if (missing < 0) {
+            translateMissingCodes(input, inputCodes, rowCount, codes);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                codes[rowIndex] = translation[inputCodes[rowIndex]] - 1;
             }
-            codes[rowIndex] = translation[inputCode] - 1;
+        }
+    }
+
+    private void translateMissingCodes(BytesVector input, int[] inputCodes, int rowCount, int[] buffer) {
+        int[] translation = translatedCodes;
+        int count = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (translation[inputCodes[rowIndex]] == 0) {
+                translation[inputCodes[rowIndex]] = NULL_CODE;
+                buffer[count++] = inputCodes[rowIndex];
+            }
+        }
+        int[] newCodes = new int[count];
+        internRows(input.select(buffer, count), count, newCodes);
+        for (int index = 0; index < count; index++) {
+            translation[buffer[index]] = newCodes[index] + 1;
         }
     }
 

@@ -7,6 +7,9 @@ import java.util.Arrays;
 
 /** Finds a byte string. It tests a vector of positions at once for three of its bytes, and compares only those that pass. */
 public final class SubstringSearch {
+    /** Succeeds in every text. */
+    public static final SubstringSearch EMPTY = new SubstringSearch("");
+
     /** The worst time is the product of the lengths, so the search for a longer pattern can be cancelled. */
     private static final int MIN_CHECKED_LENGTH = 64;
 

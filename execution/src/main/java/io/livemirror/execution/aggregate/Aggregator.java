@@ -60,6 +60,10 @@ final class Aggregator {
         return byteCount;
     }
 
+    void allowSparseIndex(int slotCount) {
+        groups.allowSparseIndex(slotCount);
+    }
+
     /** Removes all groups and keeps the arrays, which invalidates earlier output. */
     void clear() {
         groups.clear();

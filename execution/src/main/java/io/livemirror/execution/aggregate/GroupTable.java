@@ -29,6 +29,10 @@ final class GroupTable {
     private final KeyColumn[] columns;
     private int expectedGroupCount;
     private int groupCount;
+    /** The largest direct index that is worth its memory however few the groups are. */
+    private int sparseLimit = MIN_DIRECT_LIMIT;
+
+    private boolean reconsidersIndex;
     /** The range of each key in the direct index, or null while the table hashes. */
     private KeyRange @Nullable [] ranges;
     /** Each combination's group id plus one, or 0. */
@@ -60,6 +64,12 @@ final class GroupTable {
         return groupCount;
     }
 
+    /** Lets a table that receives many rows use a direct index of up to {@code slotCount} elements, most of which stay unused. */
+    void allowSparseIndex(int slotCount) {
+        reconsidersIndex |= slotCount > sparseLimit;
+        sparseLimit = Math.max(sparseLimit, slotCount);
+    }
+
     /** Removes all groups, and expects about as many again. */
     void clear() {
         expectedGroupCount = groupCount;
@@ -82,7 +92,8 @@ final class GroupTable {
         for (int index = 0; index < columns.length; index++) {
             inputs[index] = columns[index].convertValues(keys[index], rowCount, workspace.codes[index]);
         }
-        if (ranges != null || (groupCount + rowCount) * 2L > hashSlots.length) {
+        if (ranges != null || reconsidersIndex || (groupCount + rowCount) * 2L > hashSlots.length) {
+            reconsidersIndex = false;
             chooseIndex(inputs, rowCount);
         }
         if (ranges != null) {
@@ -155,7 +166,7 @@ final class GroupTable {
         long slotsPerGroup = ranges == null ? DIRECT_SLOTS_PER_GROUP : 3 * DIRECT_SLOTS_PER_GROUP;
         if (slotCount
                 <= Math.clamp(
-                        slotsPerGroup * Math.max(groupCount, expectedGroupCount), MIN_DIRECT_LIMIT, MAX_DIRECT_LIMIT)) {
+                        slotsPerGroup * Math.max(groupCount, expectedGroupCount), sparseLimit, MAX_DIRECT_LIMIT)) {
             buildDirectIndex(required, (int) slotCount);
         } else {
             buildHashTable(Math.max(expectedGroupCount, groupCount + rowCount));

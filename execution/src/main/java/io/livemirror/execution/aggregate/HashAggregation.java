@@ -46,6 +46,8 @@ final class HashAggregation implements BlockingOperator {
     private static final int TABLE_EXPANSION_FACTOR = 3;
 
     private static final int MAX_REUSED_TABLE_BYTES = 8 << 20;
+    private static final int SPARSE_SLOTS_PER_ROW = 16;
+    private static final int MAX_SPARSE_SLOT_COUNT = 1 << 19;
     private static final int MAX_PARTITION_LEVEL = 3;
     private static final String PURPOSE = "an aggregation";
 
@@ -211,6 +213,10 @@ final class HashAggregation implements BlockingOperator {
                 return;
             }
             tableRowCount += batch.rowCount();
+            if (outputRowCount == 0 && tableRowCount > (long) SPARSE_SLOTS_PER_ROW * aggregator.getGroupCount()) {
+                aggregator.allowSparseIndex((int)
+                        Math.min(Long.highestOneBit(tableRowCount) * SPARSE_SLOTS_PER_ROW, MAX_SPARSE_SLOT_COUNT));
+            }
             if (readsStates) {
                 aggregator.mergeStates(batch);
             } else {

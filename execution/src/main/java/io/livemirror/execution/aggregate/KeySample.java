@@ -4,7 +4,7 @@ import org.agrona.collections.LongHashSet;
 
 /** Estimates the fraction of rows whose key has appeared before, from the keys with the lowest hashes. Thread-safe. */
 final class KeySample {
-    private static final int MAX_SIZE = 1 << 13;
+    private static final int MAX_SIZE = 1 << 11;
 
     private final LongHashSet sampledHashes = new LongHashSet();
     /** One in 2 to this power of the distinct keys is sampled. */

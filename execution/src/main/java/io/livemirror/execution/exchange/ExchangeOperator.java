@@ -154,6 +154,10 @@ public record ExchangeOperator(
             sortRowsByNode(batch.rowCount());
             int start = 0;
             for (int node = 0; node < nodeCount; start = offsets[node++]) {
+                if (node == localIndex && offsets[node] - start >= Batch.TARGET_ROW_COUNT / 4) {
+                    output.accept(batch.select(Arrays.copyOfRange(rows, start, offsets[node]), offsets[node] - start));
+                    continue;
+                }
                 TransferBuffer buffer = buffers[node];
                 buffer.appendSelected(batch, rows, start, offsets[node] - start);
                 if (buffer.getRetainedBytes() >= 2 * SplittingSink.TARGET_BATCH_BYTES / nodeCount) {

@@ -74,9 +74,7 @@ final class LikeMatcher {
                         ignoresCase))
                 .toArray(SubstringSearch[]::new);
         usesIcu = CharacterRules.fromType(textType) == CharacterRules.ICU;
-        // Outside ASCII, only the dotted capital I and the Kelvin sign have an ASCII lower case.
-        dependsOnWideCase =
-                pattern.chars().anyMatch(character -> character > Byte.MAX_VALUE || "iIkK".indexOf(character) >= 0);
+        dependsOnWideCase = pattern.chars().anyMatch(LikeMatcher::mayHaveWideUpperCase);
         lastSegmentCodePoints = Utf8.countCodePoints(parts.getLast(), 0, segment.size());
     }
 
@@ -103,7 +101,9 @@ final class LikeMatcher {
         if (RowKernels.findConstant(call, 1) instanceof String pattern) {
             LikeMatcher matcher = new LikeMatcher(pattern, ignoresCase, textType);
             return RowKernels.fromSliceFunction(
-                    (data, start, length) -> matcher.matchesText(data, start, start + length) != isNegated ? 1 : 0);
+                    (data, start, length) -> matcher.matchesText(data, start, start + length) != isNegated ? 1 : 0,
+                    matcher.findRequiredText(),
+                    isNegated ? 1 : 0);
         }
         return RowKernels.fromRowFunction(
                         row -> {
@@ -140,6 +140,30 @@ final class LikeMatcher {
             }
         }
         return result.toString();
+    }
+
+    /** Returns the longest bytes that every match contains, in either ASCII case if case is ignored. */
+    private SubstringSearch findRequiredText() {
+        byte[] longest = {};
+        for (int segmentIndex = 1; segmentIndex < segments.length - 1 && !(ignoresCase && usesIcu); segmentIndex++) {
+            byte[] segment = segments[segmentIndex];
+            int runStart = 0;
+            for (int index = 0; index <= segment.length; index++) {
+                if (index == segment.length
+                        || segment[index] == ANY_CHARACTER
+                        || (ignoresCase && mayHaveWideUpperCase(segment[index] & 0xFF))) {
+                    longest =
+                            index - runStart > longest.length ? Arrays.copyOfRange(segment, runStart, index) : longest;
+                    runStart = index + 1;
+                }
+            }
+        }
+        return new SubstringSearch(longest, ignoresCase);
+    }
+
+    /** Outside ASCII, only the dotted capital I and the Kelvin sign have an ASCII lower case. */
+    private static boolean mayHaveWideUpperCase(int character) {
+        return character > Byte.MAX_VALUE || "iIkK".indexOf(character) >= 0;
     }
 
     private boolean matchesText(byte[] data, int start, int end) {

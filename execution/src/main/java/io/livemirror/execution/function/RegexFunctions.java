@@ -148,7 +148,9 @@ final class RegexFunctions {
 
     private static Kernel createTestKernel(Regex regex, boolean isNegated) {
         return RowKernels.fromSliceFunction(
-                (data, start, length) -> regex.occursIn(data, start, length) != isNegated ? 1 : 0);
+                (data, start, length) -> regex.occursIn(data, start, length) != isNegated ? 1 : 0,
+                regex.getRequiredText(),
+                isNegated ? 1 : 0);
     }
 
     private static Kernel createExtractKernel(Regex regex, int maxGroup, Kernel general) {

@@ -1,5 +1,6 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.BytesVector;
@@ -83,6 +84,14 @@ public final class RowKernels {
     }
 
     static Kernel fromSliceFunction(SliceToLongFunction function) {
+        return fromSliceFunction(function, SubstringSearch.EMPTY, 0);
+    }
+
+    /**
+     * Gives {@code resultIfAbsent} to rows that do not contain {@code requiredText}. If the strings follow one another, one
+     * search skips all rows up to the next occurrence. {@code function} may still receive any row.
+     */
+    static Kernel fromSliceFunction(SliceToLongFunction function, SubstringSearch requiredText, long resultIfAbsent) {
         return (arguments, rowCount) -> {
             BytesVector input = Vectors.toBytes(arguments[0], rowCount);
             byte[] data = input.data();
@@ -90,8 +99,15 @@ public final class RowKernels {
             int[] lengths = input.lengths();
             boolean[] nulls = input.nulls();
             long[] results = new long[rowCount];
+            int spanEnd = requiredText.getLength() == 0 ? 0 : findDenseSpanEnd(starts, lengths, rowCount);
+            int occurrence = -1;
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (nulls == null || !nulls[rowIndex]) {
+                if (spanEnd > 0 && occurrence < starts[rowIndex]) {
+                    occurrence = requiredText.findFirst(data, starts[rowIndex], spanEnd) & Integer.MAX_VALUE;
+                }
+                if (occurrence >= starts[rowIndex] + lengths[rowIndex]) {
+                    results[rowIndex] = resultIfAbsent;
+                } else if (nulls == null || !nulls[rowIndex]) {
                     if (lengths[rowIndex] >= MIN_CHECKED_LENGTH) {
                         ThreadBudget.checkCancellation();
                     }
@@ -100,6 +116,21 @@ public final class RowKernels {
             }
             return new LongVector(results, input.nulls());
         };
+    }
+
+    /** Returns the end of the last string if they are in ascending order and fill much of their span, and otherwise 0. */
+    private static int findDenseSpanEnd(int[] starts, int[] lengths, int rowCount) {
+        int gapBits = 0;
+        int byteCount = 0;
+        for (int rowIndex = 1; rowIndex < rowCount; rowIndex++) {
+            gapBits |= starts[rowIndex] - starts[rowIndex - 1] - lengths[rowIndex - 1];
+            byteCount += lengths[rowIndex];
+        }
+        if (rowCount == 0 || gapBits < 0) {
+            return 0;
+        }
+        int end = starts[rowCount - 1] + lengths[rowCount - 1];
+        return end - starts[0] <= 4L * byteCount ? end : 0;
     }
 
     /** Returns the rows that are null in either vector. The result may be one of their own arrays. */

@@ -159,7 +159,8 @@ final class SystemFunctions {
                 nulls[row] = false;
                 results[row] = value;
             } else if (direction
-                            * Integer.signum(Long.compare(ValueOrder.toKeyLong(type, value), ValueOrder.toKeyLong(type, results[row])))
+                            * Integer.signum(Long.compare(
+                                    ValueOrder.toKeyLong(type, value), ValueOrder.toKeyLong(type, results[row])))
                     > 0) {
                 results[row] = value;
             }

@@ -4,6 +4,7 @@ import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.TimeZones;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
@@ -38,6 +39,9 @@ final class TimeBuckets {
         long[] bucketResults = new long[(int) ((maximum - origin) / unitMicros) + 1];
         for (int bucket = 0; bucket < bucketResults.length; bucket++) {
             bucketResults[bucket] = function.applyAsLong(Math.max(minimum, origin + bucket * unitMicros));
+        }
+        if (bucketResults.length == 1) {
+            return new LongVector(Vectors.repeatLong(bucketResults[0], rowCount).values(), input.nulls());
         }
         // Multiplying by the reciprocal is exact, because the shifted dividend times the shifted divisor is below 2^64.
         int shift = Long.numberOfTrailingZeros(unitMicros);

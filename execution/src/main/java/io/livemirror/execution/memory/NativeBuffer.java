@@ -21,6 +21,14 @@ public final class NativeBuffer implements AutoCloseable {
 
     /** Sets the size, or returns false and changes nothing if the caller should spill. Added bytes are zero. */
     public boolean tryResize(long byteCount) {
+        long previousBytes = segment.byteSize();
+        boolean isResized = tryResizeUninitialized(byteCount);
+        clearBytesFrom(previousBytes);
+        return isResized;
+    }
+
+    /** Like {@link #tryResize}, but added bytes have any value. */
+    public boolean tryResizeUninitialized(long byteCount) {
         if (!reservation.tryResize(byteCount)) {
             return false;
         }
@@ -31,7 +39,9 @@ public final class NativeBuffer implements AutoCloseable {
     /** Like {@link #tryResize}, for a structure that cannot spill. It fails with SQLSTATE 53200 and names the {@code purpose}. */
     public void resize(long byteCount, String purpose) {
         reservation.resize(byteCount, purpose);
+        long previousBytes = segment.byteSize();
         reallocateSegment(byteCount);
+        clearBytesFrom(previousBytes);
     }
 
     public MemorySegment getSegment() {
@@ -45,10 +55,13 @@ public final class NativeBuffer implements AutoCloseable {
     }
 
     private void reallocateSegment(long byteCount) {
-        long previousBytes = segment.byteSize();
         segment = MemorySegment.ofAddress(UnsafeApi.reallocateMemory(segment.address(), byteCount))
                 .reinterpret(byteCount);
-        for (long offset = previousBytes; offset < byteCount; offset += FILL_STEP_BYTES) {
+    }
+
+    private void clearBytesFrom(long start) {
+        long byteCount = segment.byteSize();
+        for (long offset = start; offset < byteCount; offset += FILL_STEP_BYTES) {
             segment.asSlice(offset, Math.min(FILL_STEP_BYTES, byteCount - offset))
                     .fill((byte) 0);
         }

@@ -12,6 +12,7 @@ import io.livemirror.core.vector.LongVector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ public final class NativeRows {
     private static final long BOOLEANS_OFFSET = UnsafeApi.arrayBaseOffset(boolean[].class);
     /** The scale of a column of byte strings. */
     private static final int NO_SCALE = -1;
+
+    private static final int MAX_PREFETCHED_BYTES = 1024;
 
     private final Column[] columns;
     private final long address;
@@ -62,7 +65,7 @@ public final class NativeRows {
                             ? bytes.sumLengths(0, rowCount) + ByteArrays.COPY_PADDING
                             : 0);
         }
-        if (!buffer.tryResize(byteCount)) {
+        if (!buffer.tryResizeUninitialized(byteCount)) {
             return null;
         }
         NativeRows copy = new NativeRows(columns, buffer.getSegment().address(), byteCount);
@@ -77,6 +80,7 @@ public final class NativeRows {
         int rowCount = 0;
         for (Slice slice : slices) {
             rowCount += slice.end - slice.start;
+            slice.rows.prefetchRows(slice.start, slice.end);
         }
         Column[] columns = slices.getFirst().rows.columns;
         ColumnVector[] vectors = new ColumnVector[columns.length];
@@ -110,6 +114,17 @@ public final class NativeRows {
             }
         }
         return true;
+    }
+
+    /** Loads the first cache lines of each column in a short loop, so that the misses of all slices overlap. */
+    private void prefetchRows(int start, int end) {
+        for (int index = 0; index < columns.length; index++) {
+            long firstAddress = getValueAddress(index, start);
+            long endAddress = Math.min(getValueAddress(index, end), firstAddress + MAX_PREFETCHED_BYTES);
+            for (long lineAddress = firstAddress; lineAddress < endAddress; lineAddress += BitUtil.CACHE_LINE_LENGTH) {
+                UnsafeApi.getByteVolatile(null, lineAddress);
+            }
+        }
     }
 
     private static Column planColumn(ColumnVector vector, int rowCount, long offset) {

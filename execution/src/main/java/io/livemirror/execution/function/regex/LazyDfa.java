@@ -122,8 +122,11 @@ final class LazyDfa {
                 position = limit;
             } else if ((flags & IS_WIDE_LOOP) != 0) {
                 // No lookup here depends on the one before, so they overlap.
-                while (position != limit && transitions[state + (data[position + readOffset] & 0xFF)] == -state) {
-                    position += step;
+                while (position < limit && transitions[state + (data[position] & 0xFF)] == -state) {
+                    position++;
+                }
+                while (position > limit && transitions[state + (data[position - 1] & 0xFF)] == -state) {
+                    position--;
                 }
             }
             if ((flags & IS_ACCEPTING) != 0) {
@@ -135,6 +138,14 @@ final class LazyDfa {
             }
             if ((flags & IS_DEAD) != 0 || loopStart == limit) {
                 return lastEnd;
+            }
+            // The same as the next loop, in a form that compiles to fewer instructions.
+            for (; position < limit; position++) {
+                int target = transitions[state + (data[position] & 0xFF)];
+                if (target <= 0) {
+                    break;
+                }
+                state = target;
             }
             while (position != limit) {
                 int value = data[position + readOffset] & 0xFF;

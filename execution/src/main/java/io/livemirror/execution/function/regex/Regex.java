@@ -1,5 +1,6 @@
 package io.livemirror.execution.function.regex;
 
+import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Utf8;
 import java.nio.charset.StandardCharsets;
@@ -50,6 +51,11 @@ public final class Regex {
 
     public long getRetainedBytes() {
         return input.getReservedBytes();
+    }
+
+    /** Returns a search that succeeds in every text that has a match. */
+    public SubstringSearch getRequiredText() {
+        return literal.search();
     }
 
     /** Unlike the other methods, any thread may call this one. */
