@@ -1,13 +1,11 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -18,8 +16,6 @@ public final class RowSorter {
     /** The bytes per row that a sort needs beside the rows. */
     static final int WORKING_BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
 
-    private static final VarHandle BIG_ENDIAN_LONG =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int PREFIX_BYTES = 7;
     private static final int MAX_PREFIX_OFFSET = 10 * PREFIX_BYTES;
     private static final int MIN_YIELDING_ROWS = 256;
@@ -105,14 +101,9 @@ public final class RowSorter {
     private static long readPrefix(BytesVector key, int row, int byteOffset) {
         int position = key.starts()[row] + byteOffset;
         int remainingLength = key.lengths()[row] - byteOffset;
-        if (remainingLength > PREFIX_BYTES) {
-            return ((long) BIG_ENDIAN_LONG.get(key.data(), position) & ~0xFFL) | (PREFIX_BYTES + 1);
-        }
-        long prefix = remainingLength;
-        for (int index = 0; index < remainingLength; index++) {
-            prefix |= (key.data()[position + index] & 0xFFL) << (56 - 8 * index);
-        }
-        return prefix;
+        return Long.reverseBytes(
+                        ByteArrays.getPartialLong(key.data(), position, Math.min(remainingLength, PREFIX_BYTES)))
+                | Math.min(remainingLength, PREFIX_BYTES + 1);
     }
 
     /** Moves the rows whose flag equals {@code leadingFlag} to the front, and returns the index after them. */

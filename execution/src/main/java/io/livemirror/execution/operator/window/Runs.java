@@ -1,5 +1,7 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.LongVector;
@@ -25,6 +27,15 @@ interface Runs {
             for (int row = 1; row < rowCount; row++) {
                 long difference = values[row] ^ values[row - 1];
                 changes[row] |= (int) ((difference | -difference) >>> (Long.SIZE - 1));
+            }
+            return;
+        }
+        if (key instanceof BytesVector(byte[] data, int[] starts, int[] lengths, boolean[] nulls) && nulls == null) {
+            for (int row = 1; row < rowCount; row++) {
+                changes[row] |= lengths[row] == lengths[row - 1]
+                                && ByteArrays.areEqual(data, starts[row], data, starts[row - 1], lengths[row])
+                        ? 0
+                        : 1;
             }
             return;
         }

@@ -133,7 +133,11 @@ public final class WindowOperator {
                             getPartitionKeys(rows.build()), rows.getRowCount() - 1, keys, lastRow)) {
                 outputPartitions();
             }
-            rows.appendSelected(batch, rowIndexes, lastPartitionStart, batch.rowCount() - lastPartitionStart);
+            if (lastPartitionStart == 0) {
+                rows.appendAll(batch);
+            } else {
+                rows.appendSelected(batch, rowIndexes, lastPartitionStart, batch.rowCount() - lastPartitionStart);
+            }
             long byteCount = rows.getRetainedBytes() + (long) WORKING_BYTES_PER_ROW * rows.getRowCount();
             if (byteCount > MAX_MEMORY_PARTITION_BYTES
                     || !reservation.tryResize(Math.max(0, byteCount - RowBuffer.UNRESERVED_BYTES))) {
