@@ -16,11 +16,13 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,6 +30,8 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +65,7 @@ public final class ClusterPins implements MessageReceiver {
     /** The peers that may know leases from before this process started, and have neither answered nor failed to. */
     private final Set<Integer> unheardPeerIds;
 
-    private List<SnapshotLease> leases = List.of();
+    private Map<Long, List<SnapshotLease>> leasesByTimestamp = Map.of();
     private volatile long @Nullable [] durableTimestamps;
     private long nextProbeMicros;
     private final Map<Long, SnapshotLease> ownLeases = new LinkedHashMap<>();
@@ -133,7 +137,7 @@ public final class ClusterPins implements MessageReceiver {
     }
 
     public synchronized boolean isLeased(long leaseId) {
-        return leases.stream().anyMatch(lease -> lease.id() == leaseId);
+        return leasesByTimestamp.values().stream().flatMap(List::stream).anyMatch(lease -> lease.id() == leaseId);
     }
 
     /** Pins a source for a reader: in its store, through a lease, or in the checkpoint that a lease has kept. */
@@ -158,7 +162,7 @@ public final class ClusterPins implements MessageReceiver {
             removeReplica(sourceId);
             replica = new ReplicaPins(store);
             replicas.put(sourceId, replica);
-            applyLeases(sourceId, replica);
+            applyLeases(sourceId, replica, leasesByTimestamp.keySet());
         }
         return Math.min(horizonMicros, replica.pinAppliedTimestamps());
     }
@@ -167,7 +171,7 @@ public final class ClusterPins implements MessageReceiver {
     public synchronized void removeReplica(int sourceId) {
         ReplicaPins replica = replicas.remove(sourceId);
         if (replica != null) {
-            replica.setTimestamps(Map.of(), clock.getMicros());
+            replica.releaseHolds();
         }
     }
 
@@ -353,10 +357,16 @@ public final class ClusterPins implements MessageReceiver {
                 .flatMap(gatewayId -> table.getLeases(gatewayId).stream())
                 .toList();
         revokedTimestamps.removeIf(revoked -> all.stream().noneMatch(lease -> lease.timestampMicros() == revoked));
-        leases = all.stream()
+        List<SnapshotLease> leases = all.stream()
                 .filter(lease -> !revokedTimestamps.contains(lease.timestampMicros()))
                 .toList();
-        replicas.forEach(this::applyLeases);
+        Map<Long, List<SnapshotLease>> previous = leasesByTimestamp;
+        leasesByTimestamp = leases.stream().collect(Collectors.groupingBy(SnapshotLease::timestampMicros));
+        // Visiting every lease on every replica would make opening many cursors take quadratic time under this lock.
+        List<Long> changedTimestamps = Stream.concat(previous.keySet().stream(), leasesByTimestamp.keySet().stream())
+                .filter(micros -> !Objects.equals(previous.get(micros), leasesByTimestamp.get(micros)))
+                .toList();
+        replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, changedTimestamps));
         if (unheardPeerIds.isEmpty()) {
             durableTimestamps = leases.stream()
                     .filter(SnapshotLease::isDurable)
@@ -367,14 +377,15 @@ public final class ClusterPins implements MessageReceiver {
         }
     }
 
-    private void applyLeases(int sourceId, ReplicaPins replica) {
-        Map<Long, Boolean> isDurableByTimestamp = new HashMap<>();
-        for (SnapshotLease lease : leases) {
-            if (lease.sourceIds().get(sourceId)) {
-                isDurableByTimestamp.merge(lease.timestampMicros(), lease.isDurable(), Boolean::logicalOr);
-            }
+    private void applyLeases(int sourceId, ReplicaPins replica, Collection<Long> timestamps) {
+        for (long timestampMicros : timestamps) {
+            replica.setLeases(
+                    timestampMicros,
+                    leasesByTimestamp.getOrDefault(timestampMicros, List.of()).stream()
+                            .filter(lease -> lease.sourceIds().get(sourceId))
+                            .toList(),
+                    clock.getMicros());
         }
-        replica.setTimestamps(isDurableByTimestamp, clock.getMicros());
         replica.pinAppliedTimestamps();
     }
 

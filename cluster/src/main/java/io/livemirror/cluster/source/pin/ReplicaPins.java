@@ -2,9 +2,12 @@ package io.livemirror.cluster.source.pin;
 
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
-import java.util.Map;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +16,8 @@ final class ReplicaPins {
     final SourceStore store;
     final SortedMap<Long, Hold> holds = new TreeMap<>();
 
-    /** Whether every timestamp is pinned and none limits the horizon, which lasts until they change. */
-    private boolean isSettled;
+    private final NavigableSet<Long> unpinnedTimestamps = new TreeSet<>();
+    private final NavigableSet<Long> durableTimestamps = new TreeSet<>();
 
     /** One leased timestamp. */
     static final class Hold {
@@ -56,17 +59,29 @@ final class ReplicaPins {
         this.store = store;
     }
 
-    /** Holds exactly the keys of {@code isDurableByTimestamp}. */
-    void setTimestamps(Map<Long, Boolean> isDurableByTimestamp, long nowMicros) {
-        holds.forEach((timestampMicros, hold) -> {
-            if (hold.pin != null && !isDurableByTimestamp.containsKey(timestampMicros)) {
+    /** Holds the timestamp for exactly {@code leases}, or releases it if there is none. */
+    void setLeases(long timestampMicros, List<SnapshotLease> leases, long nowMicros) {
+        durableTimestamps.remove(timestampMicros);
+        if (leases.isEmpty()) {
+            unpinnedTimestamps.remove(timestampMicros);
+            Hold hold = holds.remove(timestampMicros);
+            if (hold != null && hold.pin != null) {
                 hold.pin.release();
             }
-        });
-        isSettled = false;
-        holds.keySet().retainAll(isDurableByTimestamp.keySet());
-        isDurableByTimestamp.forEach((timestampMicros, isDurable) ->
-                holds.computeIfAbsent(timestampMicros, _ -> new Hold(nowMicros)).isDurable = isDurable);
+            return;
+        }
+        Hold hold = holds.computeIfAbsent(timestampMicros, _ -> new Hold(nowMicros));
+        hold.isDurable = leases.stream().anyMatch(SnapshotLease::isDurable);
+        if (hold.isDurable) {
+            durableTimestamps.add(timestampMicros);
+        }
+        if (hold.pin == null) {
+            unpinnedTimestamps.add(timestampMicros);
+        }
+    }
+
+    void releaseHolds() {
+        List.copyOf(holds.keySet()).forEach(timestampMicros -> setLeases(timestampMicros, List.of(), 0));
     }
 
     /**
@@ -74,22 +89,30 @@ final class ReplicaPins {
      * timestamp until it is pinned, and at a durable one until a checkpoint contains it.
      */
     long pinAppliedTimestamps() {
-        long limitMicros = Long.MAX_VALUE;
-        if (isSettled) {
-            return limitMicros;
+        long horizonMicros = store.getHorizon();
+        Long unpinnedMicros = unpinnedTimestamps.ceiling(horizonMicros);
+        while (unpinnedMicros != null && tryPinTimestamp(unpinnedMicros)) {
+            unpinnedTimestamps.remove(unpinnedMicros);
+            unpinnedMicros = unpinnedTimestamps.higher(unpinnedMicros);
         }
-        for (Map.Entry<Long, Hold> entry : holds.tailMap(store.getHorizon()).entrySet()) {
-            long timestampMicros = entry.getKey();
-            Hold hold = entry.getValue();
-            SnapshotPin pin = hold.pin == null ? store.pinSnapshot(timestampMicros) : null;
-            if (pin != null) {
-                hold.pin = new SharedPin(pin);
-            }
-            if (hold.pin == null || (hold.isDurable && timestampMicros > store.getCheckpointWatermark())) {
-                limitMicros = Math.min(limitMicros, timestampMicros);
+        Long durableMicros = durableTimestamps.ceiling(horizonMicros);
+        if (durableMicros != null) {
+            long checkpointMicros = store.getCheckpointWatermark();
+            if (durableMicros <= checkpointMicros) {
+                durableMicros = durableTimestamps.higher(checkpointMicros);
             }
         }
-        isSettled = limitMicros == Long.MAX_VALUE;
-        return limitMicros;
+        return Math.min(
+                Objects.requireNonNullElse(unpinnedMicros, Long.MAX_VALUE),
+                Objects.requireNonNullElse(durableMicros, Long.MAX_VALUE));
+    }
+
+    private boolean tryPinTimestamp(long timestampMicros) {
+        Hold hold = Objects.requireNonNull(holds.get(timestampMicros));
+        SnapshotPin pin = hold.pin == null ? store.pinSnapshot(timestampMicros) : null;
+        if (pin != null) {
+            hold.pin = new SharedPin(pin);
+        }
+        return hold.pin != null;
     }
 }
