@@ -154,6 +154,11 @@ final class AggregateCache {
                     && intervalNanos <= MAX_REFRESHED_INTERVAL_NANOS;
         }
 
+        /** Returns whether storage may not keep the deletions between the query's runs. */
+        boolean isInfrequent() {
+            return intervalNanos > MAX_REFRESHED_INTERVAL_NANOS;
+        }
+
         long getRefreshDelayNanos() {
             return intervalNanos - REFRESH_LEAD_NANOS;
         }

@@ -4,19 +4,15 @@ import io.livemirror.execution.scan.ColumnRange;
 import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One query's aggregate of a range of one source's row ids. It is corrected in place, so that a refresh leaves no long-lived garbage. */
 final class CachedPartial {
-    /** Longer than a correction takes. The holder can also be a suspended query, which must not be waited for long. */
-    private static final long MIN_LOCK_TIMEOUT_NANOS = 2_000_000;
+    /** A run waits about 25 times as long as its own scan would take on an idle node, because the node may be busy. */
+    private static final long ROW_IDS_PER_TIMEOUT_MILLISECOND = 4000;
 
-    /** About what a scan takes, which is the alternative to waiting. */
-    private static final long LOCK_TIMEOUT_NANOS_PER_ROW = 5;
-
-    private static final long MAX_LOCK_TIMEOUT_NANOS = 200_000_000;
+    private static final long MIN_LOCK_TIMEOUT_MILLIS = 2;
+    private static final long MAX_LOCK_TIMEOUT_MILLIS = 10_000;
     /** The objects of a partial, apart from its arrays. */
     private static final int OVERHEAD_BYTES = 1024;
 
@@ -58,17 +54,17 @@ final class CachedPartial {
     /** {@link Long#MAX_VALUE} in the partial that takes the new rows. */
     final long endRowId;
 
-    // Changed only after tryLock.
+    // Changed only with the lock.
     volatile @Nullable Content content;
 
-    /** Whether the last run has scanned the range again. */
-    boolean wasRescanned;
+    /** The partials that have replaced this one, for the runs that listed it before. */
+ volatile List<CachedPartial> parts = List.of();
 
     // Guarded by the monitor of the query.
     long accountedBytes;
     boolean isDropped;
 
-    private final Semaphore lock = new Semaphore(1);
+    final PartialLock lock = new PartialLock();
 
     CachedPartial(long firstRowId, long endRowId) {
         this.firstRowId = firstRowId;
@@ -104,18 +100,8 @@ final class CachedPartial {
         return parts;
     }
 
-    boolean tryLock(TableHistory history) {
-        long scanNanos = (getEndRowId(history) - firstRowId) * LOCK_TIMEOUT_NANOS_PER_ROW;
-        try {
-            return lock.tryAcquire(
-                    Math.clamp(scanNanos, MIN_LOCK_TIMEOUT_NANOS, MAX_LOCK_TIMEOUT_NANOS), TimeUnit.NANOSECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
-    }
-
-    void unlock() {
-        lock.release();
+    long computeLockTimeoutMillis(TableHistory history) {
+        long timeoutMillis = (getEndRowId(history) - firstRowId) / ROW_IDS_PER_TIMEOUT_MILLISECOND;
+        return Math.clamp(timeoutMillis, MIN_LOCK_TIMEOUT_MILLIS, MAX_LOCK_TIMEOUT_MILLIS);
     }
 }

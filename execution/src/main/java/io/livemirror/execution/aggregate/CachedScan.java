@@ -124,17 +124,23 @@ final class CachedScan implements MorselSource {
             long idCount = morsel.partial.getEndRowId(morsel.history) - morsel.partial.firstRowId;
             maxGroupCount = Math.clamp(idCount / MIN_ROWS_PER_GROUP, MIN_GROUP_LIMIT, MAX_GROUP_LIMIT);
             List<Batch> states = new ArrayList<>(1);
-            if (morsel.partial.tryLock(morsel.history)) {
+            long timeoutMillis = morselSink == null ? 0 : morsel.partial.computeLockTimeoutMillis(morsel.history);
+            List<CachedPartial> parts = new ArrayList<>(0);
+            boolean wasLocked = morsel.partial.lock.tryRunLocked(timeoutMillis, context, () -> {
                 try {
-                    updatePartial(morsel, states);
+                    if (!parts.addAll(morsel.partial.parts)) {
+                        updatePartial(morsel, states);
+                    }
                 } catch (RuntimeException | Error e) {
                     // It may be half corrected.
                     morsel.partial.content = null;
                     throw e;
-                } finally {
-                    morsel.partial.unlock();
                 }
-            } else if (morselSink != null) {
+            });
+            for (CachedPartial part : parts) {
+                readMorsel(new Morsel(morsel.source, morsel.history, morsel.sourceMinRowId, part), morselSink);
+            }
+            if (!wasLocked && morselSink != null) {
                 layout.writeStates(scanRange(morsel, morsel.partial).aggregator(), morselSink);
             }
             if (morselSink != null) {
@@ -153,23 +159,34 @@ final class CachedScan implements MorselSource {
             if (failure == null) {
 
                 countRowGroups("Row groups cached", morsel, partial);
-                partial.wasRescanned = false;
+                
                 storeContent(partial, update.addNewRows(), states);
                 return;
             }
+            if (failure == PartialUpdater.Failure.OLD_SNAPSHOT) {
+                if (sink != null) {
+                    layout.writeStates(scanRange(morsel, partial).aggregator(), states::add);
+                }
+                return;
+            }
             partial.content = null;
-            boolean splits = failure == PartialUpdater.Failure.INEXACT || partial.wasRescanned;
+            boolean splits = failure == PartialUpdater.Failure.INEXACT || query.getLastRun().isInfrequent();
             List<CachedPartial> parts = partial.splitRange(
                     morsel.history,
                     Math.ceilDiv(query.getMinPartialRowCount(), MIN_SPLIT_SIZE_DIVISOR),
                     splits ? SPLIT_COUNT : 1);
+            if (parts.size() == 1) {
+                storeContent(partial, scanRange(morsel, partial), states);
+                return;
+            }
             List<Content> contents =
                     parts.stream().map(part -> scanRange(morsel, part)).toList();
             for (int index = 0; index < parts.size(); index++) {
-                parts.get(index).wasRescanned = true;
+                
                 storeContent(parts.get(index), contents.get(index), states);
             }
-            query.replacePartial(morsel.source.id(), partial, parts);
+            partial.parts = parts;
+ query.replacePartial(morsel.source.id(), partial, parts);
         }
 
         private Content scanRange(Morsel morsel, CachedPartial partial) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeletedRowCache {
     /** Covers a standby replica's refresh of every second run. */
-    private static final long RETENTION_NANOS = TimeUnit.MILLISECONDS.toNanos(2200);
+    private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** With more deletions than this between two runs, a query scans again. */
     private static final int MAX_CHUNK_ROW_COUNT = 1 << 20;

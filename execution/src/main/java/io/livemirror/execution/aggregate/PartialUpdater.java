@@ -46,7 +46,9 @@ final class PartialUpdater {
         /** A function cannot undo a row, such as the last known maximum. */
         INEXACT,
         /** The deletions are too many, or storage no longer has them. */
-        UNAVAILABLE
+        UNAVAILABLE,
+ /** The same for a snapshot before that of the partial, which is unchanged. */
+ OLD_SNAPSHOT
     }
 
     /** {@code progressListener} runs after each row group that is added, and returns the aggregator to continue with. */
@@ -95,6 +97,7 @@ final class PartialUpdater {
         private Aggregator aggregator;
         private long minRowId;
         private long visibleRowCount;
+ private boolean isModified;
 
         private Update(ListedRowScanner rows, CachedPartial partial, Content previous) {
             this.rows = rows;
@@ -116,7 +119,7 @@ final class PartialUpdater {
             try {
                 boolean isCorrected =
                         tryApplyDeletions(sourceMinRowId, remover) && remover.isExact && tryMoveTimeRange(remover);
-                return !remover.isExact ? Failure.INEXACT : isCorrected ? null : Failure.UNAVAILABLE;
+                return !remover.isExact ? Failure.INEXACT : isCorrected ? null : classifyFailure();
             } catch (LivemirrorException e) {
                 // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
                 if (e.getSqlState().getCode().startsWith("22")) {
@@ -124,6 +127,10 @@ final class PartialUpdater {
                 }
                 throw e;
             }
+        }
+
+        private Failure classifyFailure() {
+            return timestamp < previous.timestamp() && !isModified ? Failure.OLD_SNAPSHOT : Failure.UNAVAILABLE;
         }
 
         private boolean tryApplyDeletions(long sourceMinRowId, Remover remover) {
@@ -142,7 +149,8 @@ final class PartialUpdater {
             if (countRows(deleted) + laterRowCount > MIN_RESCAN_COST + visibleRowCount / REMOVED_ROW_COST) {
                 return false;
             }
-            query.countChangedRows(countRows(deleted) + Math.abs(endRowId - previous.endRowId()));
+            isModified = true;
+ query.countChangedRows(countRows(deleted) + Math.abs(endRowId - previous.endRowId()));
             long deletedCount = countRows(pruned) + countRows(deleted);
             List<ColumnRange> previousRanges = aggregate.listRanges(previous.timeRange());
             long sharedMinRowId = Math.min(sourceMinRowId, boundary);

@@ -10,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +30,7 @@ final class SharedPartial {
 
     private final AggregateCache.Query query;
     private final PartialLayout layout;
-    private final Semaphore lock = new Semaphore(1);
+    private final PartialLock lock = new PartialLock();
 
     /** Holds the accounted bytes. */
     private final CachedPartial account = new CachedPartial(0, 0);
@@ -58,7 +56,7 @@ final class SharedPartial {
     List<Batch> tryComputeStates(ScanAggregate aggregate, List<PinnedSource> sources, OperatorContext context) {
         List<Input> inputs = listInputs(aggregate, sources);
         List<Batch> states = new ArrayList<>();
-        return tryRunLocked(() -> tryAcceptSources(inputs)
+        return tryRunLocked(context, () -> tryAcceptSources(inputs)
                         && tryUpdate(aggregate, inputs, context)
                         && tryWriteStates(states, context))
                 ? states
@@ -68,7 +66,7 @@ final class SharedPartial {
     /** Updates one source, if the partial has it. */
     void refreshSource(ScanAggregate aggregate, PinnedSource source, OperatorContext context) {
         List<Input> inputs = listInputs(aggregate, List.of(source));
-        tryRunLocked(() -> inputs.stream().anyMatch(this::isCached) && tryUpdate(aggregate, inputs, context));
+        tryRunLocked(context, () -> inputs.stream().anyMatch(this::isCached) && tryUpdate(aggregate, inputs, context));
     }
 
     private static List<Input> listInputs(ScanAggregate aggregate, List<PinnedSource> sources) {
@@ -84,23 +82,17 @@ final class SharedPartial {
         return inputs;
     }
 
-    private boolean tryRunLocked(BooleanSupplier action) {
-        try {
-            if (!lock.tryAcquire(LOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
-                return false;
+    private boolean tryRunLocked(OperatorContext context, BooleanSupplier action) {
+        AtomicBoolean result = new AtomicBoolean();
+        lock.tryRunLocked(LOCK_TIMEOUT_MILLIS, context, () -> {
+            try {
+                result.set(action.getAsBoolean());
+            } catch (RuntimeException | Error e) {
+                discardContent();
+                throw e;
             }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
-        try {
-            return action.getAsBoolean();
-        } catch (RuntimeException | Error e) {
-            discardContent();
-            throw e;
-        } finally {
-            lock.release();
-        }
+        });
+        return result.get();
     }
 
     private boolean isCached(Input input) {

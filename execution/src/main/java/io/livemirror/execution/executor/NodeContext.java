@@ -75,6 +75,16 @@ public final class NodeContext implements OperatorContext, AutoCloseable {
     }
 
     @Override
+    public <T> T callBlocking(Supplier<T> blockingCall) {
+        return runtime.task().callBlocking(blockingCall);
+    }
+
+    @Override
+    public void runDeferringCancellation(Runnable action) {
+        runtime.task().runDeferringCancellation(action);
+    }
+
+    @Override
     public MemoryReservation createReservation() {
         MemoryReservation reservation = runtime.memory().createReservation();
         reservations.add(reservation);

@@ -42,6 +42,16 @@ public interface OperatorContext {
     /** Lets a query of higher priority run, and throws if this query is cancelled. It is cheap enough for every batch. */
     void yieldToScheduler();
 
+    /** Calls code that may block, and lets other queries use the thread's slot meanwhile. */
+    default <T> T callBlocking(Supplier<T> blockingCall) {
+        return blockingCall.get();
+    }
+
+    /** Runs work that other queries will use. A cancellation lets it continue for a short time, so that it can finish. */
+    default void runDeferringCancellation(Runnable action) {
+        action.run();
+    }
+
     /** Returns an empty reservation, which is released at the latest when the operator's output has been consumed. */
     MemoryReservation createReservation();
 

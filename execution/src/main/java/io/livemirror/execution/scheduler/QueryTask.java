@@ -27,7 +27,8 @@ public final class QueryTask {
     private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final long MAX_COMPUTATION_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long COMPUTATION_SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int MAX_SUSPENDED_THREADS = 64;
+    private static final long MAX_DEFERRED_CANCELLATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+ private static final int MAX_SUSPENDED_THREADS = 64;
     /** The stack and the unreserved buffers of a thread that waits for a client. */
     private static final long SUSPENDED_THREAD_BYTES = 128 << 10;
 
@@ -118,8 +119,20 @@ public final class QueryTask {
     /** Throws if the task is cancelled, or if a loop that the calling thread works for has failed. */
     public void throwIfCancelled() {
         RuntimeException cause = findStopCause();
-        if (cause != null) {
+        if (cause != null && runNanos.get() >= QueryThread.getCurrent().cancellableRunNanos) {
             throw cause;
+        }
+    }
+
+    /** Runs {@code action}, which a cancellation stops only after the task has used 200 ms more of CPU time. */
+    public void runDeferringCancellation(Runnable action) {
+        throwIfCancelled();
+        QueryThread thread = QueryThread.getCurrent();
+        thread.cancellableRunNanos = runNanos.get() + MAX_DEFERRED_CANCELLATION_NANOS;
+        try {
+            action.run();
+        } finally {
+            thread.cancellableRunNanos = 0;
         }
     }
 
@@ -193,7 +206,8 @@ public final class QueryTask {
     /** Blocks without a slot until {@code condition} holds. Whoever makes it true then calls {@link #signalWaiters}. */
     public void waitUntil(BooleanSupplier condition) {
         waitIgnoringCancellation(() -> findStopCause() != null || condition.getAsBoolean());
-        throwIfCancelled();
+ QueryThread.getCurrent().cancellableRunNanos = 0;
+ throwIfCancelled();
     }
 
     /**

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class RecentChanges {
     private static final AtomicLong NEXT_ID = new AtomicLong(1);
-    private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(6);
     private static final int MAX_REPLACED_GROUP_COUNT = 256;
 
     private final long id = NEXT_ID.getAndIncrement();

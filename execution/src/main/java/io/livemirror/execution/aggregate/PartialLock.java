@@ -1,0 +1,41 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.execution.operator.OperatorContext;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** The lock of a cached partial. Its holder is doing what a waiter would otherwise repeat, so waiters give up their slots. */
+final class PartialLock {
+    private static final long CANCELLATION_CHECK_MILLIS = 50;
+
+    /** Runs that arrive in order then mostly correct the partial forward. */
+    private final Semaphore permit = new Semaphore(1, true);
+
+    /** Runs {@code action} with the lock, unless that takes over {@code timeoutMillis}, and returns whether it has. */
+    boolean tryRunLocked(long timeoutMillis, OperatorContext context, Runnable action) {
+        boolean isLocked = permit.tryAcquire();
+        for (long remainingMillis = timeoutMillis; !isLocked && remainingMillis > 0; remainingMillis -= CANCELLATION_CHECK_MILLIS) {
+            context.yieldToScheduler();
+            long waitMillis = Math.min(remainingMillis, CANCELLATION_CHECK_MILLIS);
+            isLocked = context.callBlocking(() -> tryAcquire(waitMillis));
+        }
+        if (isLocked) {
+            try {
+                // The loser of a hedge is cancelled, and stopping in the middle would discard the partial.
+                context.runDeferringCancellation(action);
+            } finally {
+                permit.release();
+            }
+        }
+        return isLocked;
+    }
+
+    private boolean tryAcquire(long waitMillis) {
+        try {
+            return permit.tryAcquire(waitMillis, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+}
