@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param maxFileRowCount the most rows that a merge puts in one row group
  * @param indexRunRowCount how many recent keys a table keeps in memory before they are written to an index run
  * @param indexMergeEntryCount how many entries one step of a merge of index runs reads
- * @param historyWindow how long deletion timestamps are kept below the horizon, for the aggregate cache
+ * @param historyWindow how far below the horizon a pin keeps deletion timestamps, before they are collapsed
  * @param keyHashBits the width of hashed key codes. It is part of the stored format; only tests change it.
  */
 public record StorageConfiguration(

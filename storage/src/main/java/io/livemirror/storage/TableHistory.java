@@ -49,6 +49,9 @@ public interface TableHistory {
      */
     boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor);
 
-    /** Asks that the deletions after the snapshot, and their rows, be kept for a few seconds if memory allows. */
-    void requestRetention();
+    /**
+     * Asks that the deletions after {@code timestamp}, and their rows, be kept for a few seconds if memory allows. It
+     * replaces the previous request of {@code owner}.
+     */
+    void requestRetention(Object owner, long timestamp);
 }

@@ -199,7 +199,7 @@ class ModelBasedTest {
         try (SnapshotPin later = store.pinSnapshot(store.getWatermark())) {
             TableHistory before = earlier.findHistory(tableId);
             TableHistory after = later.findHistory(tableId);
-            before.requestRetention();
+            before.requestRetention(this, earlier.getTimestamp());
             long[] diedRowIds = LongStream.range(after.getFloorRowId(), before.getEndRowId())
                     .filter(rowId -> before.isVisible(rowId) && !after.isVisible(rowId))
                     .toArray();

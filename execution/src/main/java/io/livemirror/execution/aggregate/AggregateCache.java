@@ -42,6 +42,9 @@ final class AggregateCache {
 
     private static final int MIN_INITIAL_PARTIAL_ROW_COUNT = 1 << 22;
 
+    /** The rows of a first partial divided by this, 128, is the number of row groups above which queries share deleted rows. */
+    private static final int SHARING_THRESHOLD_DIVISOR = 1 << 15;
+
     /** This fraction of the memory is for the deleted rows that all queries share. */
     private static final int DELETED_ROW_SHARE_DIVISOR = 3;
 
@@ -232,6 +235,12 @@ final class AggregateCache {
         synchronized void stopSharing() {
             sharedPartial = null;
             nextSharingNanos = clock.getMonotonicNanos() + SHARING_RETRY_NANOS;
+        }
+
+        /** In few row groups the deleted rows are dense, and reading them there, filters first, is as fast as a copy. */
+        boolean sharesDeletedRows(TableHistory history) {
+            return history.countRowGroups(0, history.getEndRowId()) > minPartialRowCount / SHARING_THRESHOLD_DIVISOR
+                    && deletedRows.hasRoom();
         }
 
         DeletedRowCache getDeletedRows() {

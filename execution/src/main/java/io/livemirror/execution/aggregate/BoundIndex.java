@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.scan.ColumnRange;
 import io.livemirror.execution.scan.RangeIndex;
 import io.livemirror.storage.RowGroupReader;
@@ -72,7 +73,7 @@ final class BoundIndex {
     }
 
     /** Builds as much of the successor as the bound has used of this index. Returns the index for the next run. */
-    BoundIndex advanceBound(long bound, ListedRowScanner rows, long toRowId, Runnable progressListener) {
+    BoundIndex advanceBound(long bound, ListedRowScanner rows, long toRowId) {
         if (range.upper() == Long.MAX_VALUE) {
             return this;
         }
@@ -92,19 +93,19 @@ final class BoundIndex {
         double usedFraction = Math.min(1, (double) (bound - firstBound) / (lastBound - firstBound));
         long dueEndRowId = firstRowId + (long) (usedFraction * (toRowId - firstRowId));
         if (dueEndRowId > successor.endRowId) {
-            successor.addRows(rows, dueEndRowId, progressListener);
+            successor.addRows(rows, dueEndRowId);
         }
         return bound >= lastBound ? successor : this;
     }
 
-    void extendIfBehind(ListedRowScanner rows, long newEndRowId, Runnable progressListener) {
+    void extendIfBehind(ListedRowScanner rows, long newEndRowId) {
         if (newEndRowId - endRowId > MAX_UNINDEXED_ROW_COUNT) {
-            addRows(rows, newEndRowId, progressListener);
+            addRows(rows, newEndRowId);
         }
     }
 
-    /** Indexes the rows up to {@code newEndRowId}, and runs {@code progressListener} after each row group. */
-    void addRows(ListedRowScanner rows, long newEndRowId, Runnable progressListener) {
+    /** Indexes the rows up to {@code newEndRowId}. */
+    void addRows(ListedRowScanner rows, long newEndRowId) {
         for (TableHistory.Span span : rows.history().listSpans(endRowId, newEndRowId)) {
             try (RowGroupReader reader = span.view().openReader()) {
                 EncodedColumn column = rows.openColumns(reader, span.toRow())[range.column()];
@@ -118,7 +119,7 @@ final class BoundIndex {
                     }
                 }
             }
-            progressListener.run();
+            ThreadBudget.checkCancellation();
         }
         entries.sortByKey();
         horizon = Math.max(horizon, rows.history().getHorizon());

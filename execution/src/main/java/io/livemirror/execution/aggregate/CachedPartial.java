@@ -58,7 +58,7 @@ final class CachedPartial {
     volatile @Nullable Content content;
 
     /** The partials that have replaced this one, for the runs that listed it before. */
- volatile List<CachedPartial> parts = List.of();
+    volatile List<CachedPartial> parts = List.of();
 
     // Guarded by the monitor of the query.
     long accountedBytes;
@@ -74,6 +74,13 @@ final class CachedPartial {
     /** Returns the end of the range in a snapshot, which is its start if the snapshot is older than all of its rows. */
     long getEndRowId(TableHistory history) {
         return Math.clamp(history.getEndRowId(), firstRowId, endRowId);
+    }
+
+    /** Asks storage to keep the changes that the next correction needs. Without content, those after {@code timestamp}. */
+    void requestRetention(TableHistory history, long timestamp) {
+        Content current = content;
+        history.requestRetention(
+                lock, !parts.isEmpty() ? Long.MAX_VALUE : current == null ? timestamp : current.timestamp);
     }
 
     long countStoredRows(TableHistory history) {

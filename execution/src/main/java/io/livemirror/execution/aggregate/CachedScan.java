@@ -10,6 +10,7 @@ import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +28,20 @@ final class CachedScan implements MorselSource {
     /** A split makes no partial smaller than a source's first ones divided by this. */
     private static final int MIN_SPLIT_SIZE_DIVISOR = 32;
 
+    private static final long RETENTION_RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ScanAggregate aggregate;
     private final AggregateCache.Query query;
     private final OperatorContext context;
     private final PartialLayout layout;
     private final List<Morsel> morsels = new ArrayList<>();
-    private final List<TableHistory> histories = new ArrayList<>();
+    private volatile long lastRetentionNanos = System.nanoTime();
 
-    private record Morsel(PinnedSource source, TableHistory history, long sourceMinRowId, CachedPartial partial) {}
+    private record Morsel(PinnedSource source, TableHistory history, long sourceMinRowId, CachedPartial partial) {
+        void requestRetention(CachedPartial owner) {
+            owner.requestRetention(history, source.pin().getTimestamp());
+        }
+    }
 
     CachedScan(
             ScanAggregate aggregate, AggregateCache.Query query, List<PinnedSource> sources, OperatorContext context) {
@@ -52,8 +59,7 @@ final class CachedScan implements MorselSource {
     }
 
     private void addMorsels(PinnedSource source, TableHistory history) {
-        histories.add(history);
-        history.requestRetention();
+
         List<CachedPartial> partials = query.listPartials(source.id(), history);
         long minRowId = Long.MAX_VALUE;
         for (CachedPartial partial : partials) {
@@ -105,7 +111,10 @@ final class CachedScan implements MorselSource {
 
         private Aggregator checkProgress(Aggregator aggregator) {
             // The sources that a long scan has finished need the changes since its snapshot too.
-            histories.forEach(TableHistory::requestRetention);
+            if (System.nanoTime() - lastRetentionNanos > RETENTION_RENEWAL_NANOS) {
+                lastRetentionNanos = System.nanoTime();
+                morsels.forEach(morsel -> morsel.requestRetention(morsel.partial));
+            }
             boolean isShared = query.reportGroupCount(aggregator.getGroupCount());
             if (aggregator.getGroupCount() <= maxGroupCount) {
                 return aggregator;
@@ -129,7 +138,10 @@ final class CachedScan implements MorselSource {
             boolean wasLocked = morsel.partial.lock.tryRunLocked(timeoutMillis, context, () -> {
                 try {
                     if (!parts.addAll(morsel.partial.parts)) {
+                        morsel.requestRetention(morsel.partial);
                         updatePartial(morsel, states);
+                        morsel.partial.parts.forEach(morsel::requestRetention);
+                        morsel.requestRetention(morsel.partial);
                     }
                 } catch (RuntimeException | Error e) {
                     // It may be half corrected.
@@ -159,7 +171,7 @@ final class CachedScan implements MorselSource {
             if (failure == null) {
 
                 countRowGroups("Row groups cached", morsel, partial);
-                
+
                 storeContent(partial, update.addNewRows(), states);
                 return;
             }
@@ -170,7 +182,8 @@ final class CachedScan implements MorselSource {
                 return;
             }
             partial.content = null;
-            boolean splits = failure == PartialUpdater.Failure.INEXACT || query.getLastRun().isInfrequent();
+            boolean splits = failure == PartialUpdater.Failure.INEXACT
+                    || query.getLastRun().isInfrequent();
             List<CachedPartial> parts = partial.splitRange(
                     morsel.history,
                     Math.ceilDiv(query.getMinPartialRowCount(), MIN_SPLIT_SIZE_DIVISOR),
@@ -182,11 +195,11 @@ final class CachedScan implements MorselSource {
             List<Content> contents =
                     parts.stream().map(part -> scanRange(morsel, part)).toList();
             for (int index = 0; index < parts.size(); index++) {
-                
+
                 storeContent(parts.get(index), contents.get(index), states);
             }
             partial.parts = parts;
- query.replacePartial(morsel.source.id(), partial, parts);
+            query.replacePartial(morsel.source.id(), partial, parts);
         }
 
         private Content scanRange(Morsel morsel, CachedPartial partial) {

@@ -31,6 +31,8 @@ final class DeletedRowCache {
     /** Covers a standby replica's refresh of every second run. */
     private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    private static final long OVERFLOW_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     /** With more deletions than this between two runs, a query scans again. */
     private static final int MAX_CHUNK_ROW_COUNT = 1 << 20;
 
@@ -46,11 +48,18 @@ final class DeletedRowCache {
     private final Map<Long, Deque<Chunk>> chunksByHistoryId = new ConcurrentHashMap<>();
 
     private volatile long lastEvictionNanos;
+    private volatile long usableFromNanos;
 
     DeletedRowCache(long limitBytes, Clock clock) {
         this.limitBytes = limitBytes;
         this.clock = clock;
         lastEvictionNanos = clock.getMonotonicNanos();
+        usableFromNanos = lastEvictionNanos;
+    }
+
+    /** Returns false for a while after an overflow, because each query would copy rows that are evicted before the next. */
+    boolean hasRoom() {
+        return clock.getMonotonicNanos() - usableFromNanos >= 0;
     }
 
     /** The values of one column for the rows of a chunk from {@code firstIndex}. */
@@ -114,7 +123,9 @@ final class DeletedRowCache {
         private synchronized void addBytes(long addedBytes) {
             if (!isEvicted) {
                 byteCount += addedBytes;
-                retainedBytes.addAndGet(addedBytes);
+                if (retainedBytes.addAndGet(addedBytes) > limitBytes) {
+                    usableFromNanos = clock.getMonotonicNanos() + OVERFLOW_PAUSE_NANOS;
+                }
             }
         }
 

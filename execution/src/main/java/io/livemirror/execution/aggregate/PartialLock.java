@@ -14,7 +14,9 @@ final class PartialLock {
     /** Runs {@code action} with the lock, unless that takes over {@code timeoutMillis}, and returns whether it has. */
     boolean tryRunLocked(long timeoutMillis, OperatorContext context, Runnable action) {
         boolean isLocked = permit.tryAcquire();
-        for (long remainingMillis = timeoutMillis; !isLocked && remainingMillis > 0; remainingMillis -= CANCELLATION_CHECK_MILLIS) {
+        for (long remainingMillis = timeoutMillis;
+                !isLocked && remainingMillis > 0;
+                remainingMillis -= CANCELLATION_CHECK_MILLIS) {
             context.yieldToScheduler();
             long waitMillis = Math.min(remainingMillis, CANCELLATION_CHECK_MILLIS);
             isLocked = context.callBlocking(() -> tryAcquire(waitMillis));

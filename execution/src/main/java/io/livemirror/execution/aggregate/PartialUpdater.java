@@ -2,7 +2,6 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.aggregate.CachedPartial.Content;
 import io.livemirror.execution.expression.Expression;
@@ -23,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** One thread's computation of one source's partial aggregate: by a scan, or by correcting an earlier one. */
 final class PartialUpdater {
     /** Removing a row costs this many times more than scanning one. */
-    private static final int REMOVED_ROW_COST = 4;
+    private static final int REMOVED_ROW_COST = 12;
+
+    /** With more groups than this, a scanned row is a cache miss too. */
+    private static final int MAX_CACHED_GROUP_COUNT = 4096;
+
+    private static final int MANY_GROUPS_REMOVED_ROW_COST = 4;
 
     /** Starting a scan costs as much as removing this many rows. */
     private static final int MIN_RESCAN_COST = 1024;
@@ -47,8 +51,8 @@ final class PartialUpdater {
         INEXACT,
         /** The deletions are too many, or storage no longer has them. */
         UNAVAILABLE,
- /** The same for a snapshot before that of the partial, which is unchanged. */
- OLD_SNAPSHOT
+        /** The same for a snapshot before that of the partial, which is unchanged. */
+        OLD_SNAPSHOT
     }
 
     /** {@code progressListener} runs after each row group that is added, and returns the aggregator to continue with. */
@@ -97,7 +101,7 @@ final class PartialUpdater {
         private Aggregator aggregator;
         private long minRowId;
         private long visibleRowCount;
- private boolean isModified;
+        private boolean isModified;
 
         private Update(ListedRowScanner rows, CachedPartial partial, Content previous) {
             this.rows = rows;
@@ -137,33 +141,39 @@ final class PartialUpdater {
             long after = Math.min(timestamp, previous.timestamp());
             long through = Math.max(timestamp, previous.timestamp());
             boolean isEarlier = timestamp < previous.timestamp();
-            List<DeletedRowCache.Chunk> chunks = query.getDeletedRows().findChunks(history, after, through);
-            if (chunks == null) {
+            long boundary = Math.min(minRowId, previous.endRowId());
+            long laterRowCount = previous.endRowId() - commonEndRowId;
+            int rowCost = aggregator.getGroupCount() > MAX_CACHED_GROUP_COUNT
+                    ? MANY_GROUPS_REMOVED_ROW_COST
+                    : REMOVED_ROW_COST;
+            long maxRowCount = MIN_RESCAN_COST + visibleRowCount / rowCost - laterRowCount;
+            DeletedRows.Request request =
+                    new DeletedRows.Request(after, through, firstRowId, boundary, previous.endRowId());
+            DeletedRows deleted = query.sharesDeletedRows(history)
+                    ? DeletedRows.findShared(rows, request, query.getDeletedRows(), sourceMinRowId)
+                    : DeletedRows.findUnshared(rows, request, maxRowCount);
+            if (deleted == null) {
                 // Rows only disappear from the range, so an equal count means that none has.
                 return !isEarlier && countVisibleRows(history.listSpans(firstRowId, commonEndRowId)) == visibleRowCount;
             }
-            long boundary = Math.min(minRowId, previous.endRowId());
-            var pruned = ListedRowScanner.selectDeletedRows(chunks, after, through, firstRowId, boundary);
-            var deleted = ListedRowScanner.selectDeletedRows(chunks, after, through, boundary, previous.endRowId());
-            long laterRowCount = previous.endRowId() - commonEndRowId;
-            if (countRows(deleted) + laterRowCount > MIN_RESCAN_COST + visibleRowCount / REMOVED_ROW_COST) {
+            if (deleted.unpruned().rowCount() > maxRowCount) {
                 return false;
             }
             isModified = true;
- query.countChangedRows(countRows(deleted) + Math.abs(endRowId - previous.endRowId()));
-            long deletedCount = countRows(pruned) + countRows(deleted);
+            query.countChangedRows(deleted.unpruned().rowCount() + Math.abs(endRowId - previous.endRowId()));
+            long deletedCount = deleted.pruned().rowCount() + deleted.unpruned().rowCount();
             List<ColumnRange> previousRanges = aggregate.listRanges(previous.timeRange());
-            long sharedMinRowId = Math.min(sourceMinRowId, boundary);
+
             if (!isEarlier) {
                 visibleRowCount -= deletedCount;
-                return rows.tryScanDeletedRows(deleted, sharedMinRowId, previousRanges, remover);
+                return deleted.unpruned().scanner().test(previousRanges, remover);
             }
             // At an earlier snapshot the deleted rows are visible again, and the rows inserted since are not.
             visibleRowCount += deletedCount - laterRowCount;
             BatchSink adder = createAdder(aggregator);
             return laterRowCount <= MAX_UNDONE_INSERTION_COUNT
-                    && rows.tryScanDeletedRows(deleted, sharedMinRowId, previousRanges, adder)
-                    && rows.tryScanDeletedRows(pruned, firstRowId, previousRanges, batch -> {
+                    && deleted.unpruned().scanner().test(previousRanges, adder)
+                    && deleted.pruned().scanner().test(previousRanges, batch -> {
                         minRowId = firstRowId;
                         adder.accept(batch);
                     })
@@ -195,8 +205,7 @@ final class PartialUpdater {
             }
             long[] rowIds = index.findVisibleRows(part, history, commonEndRowId);
             List<BoundIndex> indexes = previous.boundIndexes();
-            indexes.set(
-                    indexes.size() - 1, index.advanceBound(part.upper(), rows, commonEndRowId, this::reportProgress));
+            indexes.set(indexes.size() - 1, index.advanceBound(part.upper(), rows, commonEndRowId));
             minRowId = rowIds.length == 0 ? minRowId : Math.min(minRowId, rowIds[0]);
             return rows.tryScanRows(rowIds, partRanges, sink);
         }
@@ -205,7 +214,7 @@ final class PartialUpdater {
             List<BoundIndex> indexes = previous.boundIndexes();
             for (BoundIndex index : indexes) {
                 if (index.coversRange(part, timestamp)) {
-                    index.extendIfBehind(rows, commonEndRowId, this::reportProgress);
+                    index.extendIfBehind(rows, commonEndRowId);
                     // The least recently used index stays first.
                     indexes.remove(index);
                     indexes.add(index);
@@ -213,17 +222,12 @@ final class PartialUpdater {
                 }
             }
             BoundIndex index = new BoundIndex(part, firstRowId);
-            index.addRows(rows, commonEndRowId, this::reportProgress);
+            index.addRows(rows, commonEndRowId);
             if (indexes.size() == MAX_BOUND_INDEX_COUNT) {
                 indexes.removeFirst();
             }
             indexes.add(index);
             return index;
-        }
-
-        private void reportProgress() {
-            history.requestRetention();
-            ThreadBudget.checkCancellation();
         }
 
         Content addNewRows() {
@@ -252,14 +256,6 @@ final class PartialUpdater {
                 }
             }
         }
-    }
-
-    private static long countRows(List<ListedRowScanner.Selection> selections) {
-        long rowCount = 0;
-        for (ListedRowScanner.Selection selection : selections) {
-            rowCount += selection.indexes().length;
-        }
-        return rowCount;
     }
 
     private static long countVisibleRows(List<TableHistory.Span> spans) {

@@ -56,9 +56,11 @@ final class SharedPartial {
     List<Batch> tryComputeStates(ScanAggregate aggregate, List<PinnedSource> sources, OperatorContext context) {
         List<Input> inputs = listInputs(aggregate, sources);
         List<Batch> states = new ArrayList<>();
-        return tryRunLocked(context, () -> tryAcceptSources(inputs)
-                        && tryUpdate(aggregate, inputs, context)
-                        && tryWriteStates(states, context))
+        return tryRunLocked(
+                        context,
+                        () -> tryAcceptSources(inputs)
+                                && tryUpdate(aggregate, inputs, context)
+                                && tryWriteStates(states, context))
                 ? states
                 : null;
     }
@@ -69,13 +71,13 @@ final class SharedPartial {
         tryRunLocked(context, () -> inputs.stream().anyMatch(this::isCached) && tryUpdate(aggregate, inputs, context));
     }
 
-    private static List<Input> listInputs(ScanAggregate aggregate, List<PinnedSource> sources) {
+    private List<Input> listInputs(ScanAggregate aggregate, List<PinnedSource> sources) {
         List<Input> inputs = new ArrayList<>();
         for (PinnedSource source : sources) {
             TableHistory history =
                     source.pin().findHistory(aggregate.shape().scan().table().id());
             if (history != null) {
-                history.requestRetention();
+                history.requestRetention(lock, source.pin().getTimestamp());
                 inputs.add(new Input(source, history));
             }
         }
@@ -165,12 +167,14 @@ final class SharedPartial {
                 previous == null ? "Row groups scanned" : "Row groups cached",
                 input.history.countRowGroups(rows.firstRowId, rows.getEndRowId(input.history)));
         rows.content = update.addNewRows();
+        rows.requestRetention(input.history, input.source.pin().getTimestamp());
         return true;
     }
 
     /** Once the query is too large for the cache, the remaining rows of a source go to aggregators that are dropped. */
     private Aggregator checkProgress(Aggregator current, List<Input> inputs) {
-        inputs.forEach(input -> input.history.requestRetention());
+        inputs.forEach(
+                input -> input.history.requestRetention(lock, input.source.pin().getTimestamp()));
         synchronized (current) {
             if (current.getGroupCount() > MAX_GROUP_COUNT || current.getRetainedBytes() > query.getLimitBytes()) {
                 query.close();

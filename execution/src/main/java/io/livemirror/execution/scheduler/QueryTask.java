@@ -28,7 +28,7 @@ public final class QueryTask {
     private static final long MAX_COMPUTATION_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long COMPUTATION_SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_DEFERRED_CANCELLATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
- private static final int MAX_SUSPENDED_THREADS = 64;
+    private static final int MAX_SUSPENDED_THREADS = 64;
     /** The stack and the unreserved buffers of a thread that waits for a client. */
     private static final long SUSPENDED_THREAD_BYTES = 128 << 10;
 
@@ -206,8 +206,8 @@ public final class QueryTask {
     /** Blocks without a slot until {@code condition} holds. Whoever makes it true then calls {@link #signalWaiters}. */
     public void waitUntil(BooleanSupplier condition) {
         waitIgnoringCancellation(() -> findStopCause() != null || condition.getAsBoolean());
- QueryThread.getCurrent().cancellableRunNanos = 0;
- throwIfCancelled();
+        QueryThread.getCurrent().cancellableRunNanos = 0;
+        throwIfCancelled();
     }
 
     /**

@@ -32,8 +32,9 @@ final class QueryThread extends Thread implements IoClass.Provider {
     long sliceStartNanos;
     long accountedNanos;
 
-/** The thread ignores its task's cancellation until the task has used this much CPU time. */
- long cancellableRunNanos;
+    /** The thread ignores its task's cancellation until the task has used this much CPU time. */
+    long cancellableRunNanos;
+
     private long accountedCpuNanos;
     private long reportedCpuNanos;
     private long reportedWaitNanos;

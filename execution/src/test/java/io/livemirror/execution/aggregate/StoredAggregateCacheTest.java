@@ -30,8 +30,8 @@ class StoredAggregateCacheTest {
             for (int loadCount = 0; loadCount < 2; loadCount++) {
                 parcels.truncateRows();
                 parcels.loadRows(ROW_COUNT);
-                for (int run = 0; run < 16; run++) {
-                    IntStream.range(0, 10 * intervalSeconds).forEach(_ -> parcels.updateRows(100_000, 150));
+                for (int run = 0; run < 24; run++) {
+                    IntStream.range(0, 10 * intervalSeconds).forEach(_ -> parcels.updateRows(100_000, 60));
                     Aggregate node = parcels.createDashboard(function, 1, 4_000_000);
                     long scannedCount = checkAnswer(parcels, cache, node, parcels.nowMicros, directory)
                             + checkAnswer(parcels, cache, node, parcels.nowMicros - 300_000, directory);

@@ -285,7 +285,7 @@ public final class ModelTable {
         }
 
         @Override
-        public void requestRetention() {}
+        public void requestRetention(Object owner, long retainedTimestamp) {}
     }
 
     private record Pin(long snapshot, List<RowGroupView> views, TableHistory history) implements SnapshotPin {

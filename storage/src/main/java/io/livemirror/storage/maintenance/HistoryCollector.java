@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One step of garbage collection. It keeps exactly the snapshots from the horizon on and those of older pins, plus a
- * window of deletion timestamps for the aggregate cache.
+ * One step of garbage collection. It keeps exactly the snapshots from the horizon on and those of older pins, plus the
+ * deletions that cached aggregates have asked for.
  */
 final class HistoryCollector {
     /** Bounds the step's time when pins make it collapse entries into sets. */
@@ -27,8 +27,8 @@ final class HistoryCollector {
     private static final int MAX_REMOVED_GROUP_COUNT = 32;
 
     private final long horizon;
-    private final long windowStart;
-    /** Chains are trimmed up to the horizon, or a recent pin, whose entries would otherwise have to be collapsed. */
+
+    /** History is trimmed up to the horizon, or a recent pin, whose entries would otherwise have to be collapsed. */
     private final long chainTrimTimestamp;
 
     private final PinSet pins;
@@ -43,7 +43,7 @@ final class HistoryCollector {
         horizon = context.snapshots().getHorizon();
         long windowMicros =
                 TimeUnit.MICROSECONDS.convert(context.configuration().historyWindow());
-        windowStart = Math.max(horizon, Long.MIN_VALUE + windowMicros) - windowMicros;
+        long windowStart = Math.max(horizon, Long.MIN_VALUE + windowMicros) - windowMicros;
         chainTrimTimestamp = Arrays.stream(pins.listTimestamps(horizon, 0, Long.MAX_VALUE))
                 .filter(timestamp -> timestamp >= windowStart)
                 .findFirst()
@@ -83,7 +83,8 @@ final class HistoryCollector {
         }
         hasRemainingDeletions = tracker.getDeletions()
                 .trimEntries(
-                        Math.min(windowStart, table.getVersion().changes().getRetainedTimestamp()),
+                        Math.min(
+                                chainTrimTimestamp, table.getVersion().changes().getRetainedTimestamp()),
                         checkpointTimestamp);
         return dueCount - visitedCount;
     }

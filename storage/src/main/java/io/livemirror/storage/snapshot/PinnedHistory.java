@@ -141,7 +141,7 @@ final class PinnedHistory implements TableHistory {
     }
 
     @Override
-    public void requestRetention() {
-        table.changes().requestRetention(pin.getTimestamp());
+    public void requestRetention(Object owner, long timestamp) {
+        table.changes().requestRetention(owner, timestamp);
     }
 }

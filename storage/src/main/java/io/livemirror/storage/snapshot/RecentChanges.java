@@ -3,11 +3,13 @@ package io.livemirror.storage.snapshot;
 import io.livemirror.storage.history.DeletionLog;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent deletions of one table and, while cached aggregates ask for them, the replaced row groups that still have
@@ -20,11 +22,22 @@ public final class RecentChanges {
 
     private final long id = NEXT_ID.getAndIncrement();
     private final DeletionLog deletions = new DeletionLog();
-    private final AtomicLong requestedTimestamp = new AtomicLong(Long.MAX_VALUE);
-    private final List<Request> requests = new ArrayList<>(0);
+    private final Map<Object, Request> requestsByOwner = new ConcurrentHashMap<>();
     private final List<ReplacedGroup> replacedGroups = new CopyOnWriteArrayList<>();
 
-    private record Request(long timestamp, long nanos) {}
+    private long minRetainedTimestamp = Long.MIN_VALUE;
+
+    private static final class Request {
+        final long timestamp;
+
+        /** When the replay thread first saw it. */
+        @Nullable
+        Long startNanos;
+
+        Request(long timestamp) {
+            this.timestamp = timestamp;
+        }
+    }
 
     /** The successor of {@code group} has every row that was not deleted at {@code horizon}. */
     private record ReplacedGroup(RowGroup group, RowReader reference, long horizon) {}
@@ -37,10 +50,8 @@ public final class RecentChanges {
         return deletions;
     }
 
-    void requestRetention(long timestamp) {
-        if (timestamp < requestedTimestamp.get()) {
-            requestedTimestamp.accumulateAndGet(timestamp, Math::min);
-        }
+    void requestRetention(Object owner, long timestamp) {
+        requestsByOwner.put(owner, new Request(timestamp));
     }
 
     /** Returns the kept row groups whose range has {@code rowId}, oldest first. */
@@ -61,11 +72,11 @@ public final class RecentChanges {
 
     /** Returns the timestamp after which readers may ask for the deletions, or {@link Long#MAX_VALUE}. */
     public long getRetainedTimestamp() {
-        long timestamp = requestedTimestamp.get();
-        for (Request request : requests) {
+        long timestamp = Long.MAX_VALUE;
+        for (Request request : requestsByOwner.values()) {
             timestamp = Math.min(timestamp, request.timestamp);
         }
-        return timestamp;
+        return Math.max(timestamp, minRetainedTimestamp);
     }
 
     public boolean hasReplacedGroups() {
@@ -74,17 +85,19 @@ public final class RecentChanges {
 
     /** Frees the row groups that no request of the last seconds needs. A request counts from {@code minTimestamp} at most. */
     public void expireRequests(long nowNanos, long minTimestamp) {
-        requests.removeIf(request -> nowNanos - request.nanos > RETENTION_NANOS);
-        long timestamp = requestedTimestamp.getAndSet(Long.MAX_VALUE);
-        if (timestamp != Long.MAX_VALUE) {
-            requests.add(new Request(Math.max(timestamp, minTimestamp), nowNanos));
-        }
+        minRetainedTimestamp = minTimestamp;
+        requestsByOwner.forEach((owner, request) -> {
+            if (request.startNanos == null) {
+                request.startNanos = nowNanos;
+            } else if (nowNanos - request.startNanos > RETENTION_NANOS) {
+                requestsByOwner.remove(owner, request);
+            }
+        });
         freeGroups(getRetainedTimestamp());
     }
 
     public void cancelRequests() {
-        requests.clear();
-        requestedTimestamp.set(Long.MAX_VALUE);
+        requestsByOwner.clear();
         freeGroups(Long.MAX_VALUE);
     }
 
