@@ -61,5 +61,7 @@ evaluates them, in one query for the changes up to the next heartbeat.
 - A shard that renamed a table and created another of its name in one step took the wrong mirrored table.
 - A column that was added, written, dropped and added again between two readings had the same shape in the stream, so the
   first one's values stayed. This was first mistaken for a race, until the same seed failed again.
+- After a crash between the catalog's write and the log's, a shard did not recognize a mirrored table that another had
+  replaced meanwhile, and missed a rename.
 - A name that a shard used only between two readings cannot be traced. Dropping `a`, adding `a` and renaming it to `b`
   looks like dropping `a` and adding `b`, and the checker accepts both.

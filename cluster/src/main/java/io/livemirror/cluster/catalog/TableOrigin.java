@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups each distinct binding once, because shards differ only during a migration
  * @param validFromMicros by source id, the oldest snapshot at which its rows agree with its binding, or {@link #UNSEEN}
  * @param awaitedSourceIds the sources that have not run the migration which gave another source this table
+ * @param formerTableIds the mirrored tables that this one has replaced, whose column ids it keeps
  * @param formerNames the names that a source's table had before a rename
  * @param formerColumnIds by the name that a source's column had before a rename, the column that it fills since
  * @param excludedColumnNames the sources' names of the columns that an operator has dropped
@@ -27,6 +28,7 @@ public record TableOrigin(
         List<Group> groups,
         Map<Integer, Long> validFromMicros,
         Set<Integer> awaitedSourceIds,
+        Set<Integer> formerTableIds,
         Set<String> formerNames,
         Map<String, Integer> formerColumnIds,
         Set<String> excludedColumnNames,
@@ -36,8 +38,8 @@ public record TableOrigin(
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
-    public static final TableOrigin EMPTY =
-            new TableOrigin(List.of(), Map.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of());
+    public static final TableOrigin EMPTY = new TableOrigin(
+            List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of());
 
     /** The sources that have one binding. */
     public record Group(TableBinding binding, Set<Integer> sourceIds) {}
@@ -47,6 +49,7 @@ public record TableOrigin(
         public final SortedMap<Integer, TableBinding> bindings = new TreeMap<>();
         public final Map<Integer, Long> validFromMicros;
         public final Set<Integer> awaitedSourceIds;
+        public final Set<Integer> formerTableIds;
         public final Set<String> formerNames;
         public final Map<String, Integer> formerColumnIds;
         public final Set<String> excludedColumnNames;
@@ -59,6 +62,7 @@ public record TableOrigin(
             origin.groups.forEach(group -> group.sourceIds.forEach(id -> bindings.put(id, group.binding)));
             validFromMicros = new HashMap<>(origin.validFromMicros);
             awaitedSourceIds = new HashSet<>(origin.awaitedSourceIds);
+            formerTableIds = new HashSet<>(origin.formerTableIds);
             formerNames = new HashSet<>(origin.formerNames);
             formerColumnIds = new HashMap<>(origin.formerColumnIds);
             excludedColumnNames = new HashSet<>(origin.excludedColumnNames);
@@ -94,6 +98,7 @@ public record TableOrigin(
                             .toList(),
                     Map.copyOf(validFromMicros),
                     Set.copyOf(awaitedSourceIds),
+                    Set.copyOf(formerTableIds),
                     Set.copyOf(formerNames),
                     Map.copyOf(formerColumnIds),
                     Set.copyOf(excludedColumnNames),

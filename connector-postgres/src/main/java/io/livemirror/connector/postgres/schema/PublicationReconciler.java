@@ -137,9 +137,14 @@ public final class PublicationReconciler {
 
     /** Another source can have replaced the mirrored table. */
     private int findCurrentTableId(TableMapping mapping) {
-        return base.tables().containsKey(mapping.tableId())
-                ? mapping.tableId()
-                : findTableIds(mapping.source()).getOrDefault(input.sourceId, 0);
+        if (base.tables().containsKey(mapping.tableId())) {
+            return mapping.tableId();
+        }
+        return base.bindings().origins().entrySet().stream()
+                .filter(entry -> entry.getValue().formerTableIds().contains(mapping.tableId()))
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(0);
     }
 
     private SortedMap<Integer, Integer> findTableIds(PublishedTable table) {

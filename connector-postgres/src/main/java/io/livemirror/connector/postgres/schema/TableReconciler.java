@@ -55,13 +55,9 @@ final class TableReconciler {
 
     /** {@code sameRelation} is the source's previous mapping with the table's OID. */
     Result reconcileTable(@Nullable TableMapping sameRelation, boolean wasMember) {
-        // A table that replaces another has the same column ids.
         boolean isContinued = sameRelation != null
                 && (sameRelation.tableId() == tableId
-                        || (sameRelation.source().formatName().equals(mirrored.oldBinding.name())
-                                && sameRelation.source().columns().stream()
-                                        .allMatch(column -> mirrored.oldBinding.findColumnId(column.name())
-                                                == sameRelation.columnIds().getOrDefault(column.number(), 0))));
+                        || mirrored.origin.formerTableIds.contains(sameRelation.tableId()));
         TableMapping previous = isContinued ? sameRelation : null;
         try {
             return mapTable(previous, wasMember);
@@ -392,6 +388,7 @@ final class TableReconciler {
             int oldId = tableId;
             tableId = catalog.allocateId();
             mirrored.editor.redefineId(tableId);
+            mirrored.origin.formerTableIds.add(oldId);
             mirrored.origin.markUnseen(catalog.getCatalog());
             TableReplacement.moveReferences(catalog, oldId, tableId);
         }
