@@ -14,6 +14,7 @@ import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.connector.postgres.schema.RemovedRange;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +47,12 @@ final class FollowedTables {
         void run() throws IOException, SQLException;
     }
 
+    /** Reads the source's catalog now. */
+    @FunctionalInterface
+    interface PublicationReader {
+        Publication readPublication() throws SQLException;
+    }
+
     /** Fair, so that a load and a busy stream take turns. */
     final ReentrantLock lock = new ReentrantLock(true);
 
@@ -56,6 +64,7 @@ final class FollowedTables {
     private final Map<String, FollowedTable> tablesByName = new TreeMap<>();
     private final Map<Integer, List<FollowedTable>> tablesByOid = new HashMap<>();
     private @Nullable Catalog reconciledCatalog;
+    private @Nullable PublicationReader publicationReader;
     private boolean hasUnwrittenState;
     private long revision;
     private long heartbeatRevision;
@@ -129,6 +138,10 @@ final class FollowedTables {
         updateStatus();
     }
 
+    void setPublicationReader(PublicationReader reader) {
+        publicationReader = reader;
+    }
+
     long getHeartbeatMicros() {
         return heartbeatMicros;
     }
@@ -188,6 +201,9 @@ final class FollowedTables {
             return true;
         }
         if (log.isInTransaction() && (table.changeLsn > streamLsn || committedMicros >= transactionMicros)) {
+            return false;
+        }
+        if (committedMicros > heartbeatMicros && !guardChangedTables()) {
             return false;
         }
         if (log.isInTransaction()) {
@@ -294,6 +310,36 @@ final class FollowedTables {
             committedMicros = getNextMicros();
         }
         log.commit(new SenderPosition(lsn, stateId));
+    }
+
+    /** The watermark is about to advance between heartbeats, so queries must wait if they read a table with unapplied DDL. */
+    private boolean guardChangedTables() {
+        Set<PublishedTable> current = new HashSet<>();
+        try {
+            Publication publication = Objects.requireNonNull(publicationReader).readPublication();
+            current.addAll(publication.tables());
+            current.addAll(publication.partitions());
+        } catch (SQLException _) {
+            return false;
+        }
+        List<Integer> tableIds = getMappings().values().stream()
+                .filter(mapping -> mapping.isLoaded() && !current.contains(mapping.source()))
+                .map(TableMapping::tableId)
+                .toList();
+        if (!tableIds.isEmpty()) {
+            context.catalogs().update(editor -> {
+                Catalog catalog = editor.getCatalog();
+                for (int tableId : tableIds) {
+                    if (catalog.tables().containsKey(tableId)) {
+                        TableOrigin.Builder origin =
+                                new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
+                        origin.validFromMicros.merge(context.sourceId(), getNextMicros() + 1, Math::max);
+                        editor.putOrigin(tableId, origin.build());
+                    }
+                }
+            });
+        }
+        return true;
     }
 
     private void advanceWatermark(long micros) {

@@ -47,6 +47,7 @@ final class SchemaWatcher {
         this.tables = tables;
         this.scope = scope;
         this.connection = connection;
+        tables.setPublicationReader(() -> readPublication().publication);
     }
 
     /** Follows any DDL so far, in a transaction of its own. The stream continues while the catalog is read. */

@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  * that is full or the sender has paused (journal/postgres-throughput.md).
  */
 public final class BatchingSocket extends Socket {
-    private static final int MIN_WINDOW_BYTES = 48 << 10;
-    /** Linux's default limit. A link that needs more keeps the kernel's automatic window. */
+    private static final int MIN_WINDOW_BYTES = 64 << 10;
+    /** Linux's default limit. */
     private static final int MAX_WINDOW_BYTES = 208 << 10;
 
-    private static final double WINDOW_BYTES_PER_NANO = 0.05;
+    /** A slower link keeps the kernel's automatic window, which can grow beyond that limit. */
+    private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private static final double WINDOW_BYTES_PER_NANO = 0.07;
     /** A connection has at least this many requests before its stream starts. */
     private static final int ROUND_TRIP_SAMPLE_COUNT = 5;
     /** An idle source's heartbeats are smaller, and are not delayed. */
@@ -126,8 +129,9 @@ public final class BatchingSocket extends Socket {
         private void sampleRoundTrip() throws IOException {
             if (sampleCount < ROUND_TRIP_SAMPLE_COUNT) {
                 roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - requestNanos);
-                double windowBytes = Math.max(MIN_WINDOW_BYTES, roundTripNanos * WINDOW_BYTES_PER_NANO);
-                isBatching = ++sampleCount == ROUND_TRIP_SAMPLE_COUNT && windowBytes <= MAX_WINDOW_BYTES;
+                double windowBytes =
+                        Math.clamp(roundTripNanos * WINDOW_BYTES_PER_NANO, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+                isBatching = ++sampleCount == ROUND_TRIP_SAMPLE_COUNT && roundTripNanos <= MAX_ROUND_TRIP_NANOS;
                 if (isBatching) {
                     setReceiveBufferSize((int) windowBytes);
                 }
