@@ -32,6 +32,7 @@ public final class BatchingSocket extends Socket {
     /** An idle source's heartbeats are smaller, and are not delayed. */
     private static final int MIN_BURST_BYTES = 512;
 
+    private static final int GROWTH_BATCH_COUNT = 32;
     private static final long POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final int MAX_POLL_COUNT = 24;
 
@@ -89,6 +90,8 @@ public final class BatchingSocket extends Socket {
         private int sampleCount;
         private long roundTripNanos = Long.MAX_VALUE;
         private boolean isBatching;
+        private int windowBytes;
+        private int largeBatchCount;
         /** The bytes since the sender's last pause. */
         private long burstByteCount;
 
@@ -117,6 +120,7 @@ public final class BatchingSocket extends Socket {
                 previousCount = queuedCount;
                 queuedCount = in.available();
             }
+            growWindow(queuedCount);
             return 1 + Math.max(0, in.read(buffer, offset + 1, Math.min(queuedCount, length - 1)));
         }
 
@@ -126,14 +130,24 @@ public final class BatchingSocket extends Socket {
             return 0;
         }
 
+        /** The window must not limit the rate. It never shrinks, because the sender's packets grow with it. */
+        private void growWindow(int batchBytes) throws IOException {
+            largeBatchCount = Math.max(0, largeBatchCount + (batchBytes >= windowBytes * 3 / 4 ? 1 : -1));
+            if (largeBatchCount == GROWTH_BATCH_COUNT) {
+                largeBatchCount = 0;
+                windowBytes = Math.min(windowBytes * 5 / 4, MAX_WINDOW_BYTES);
+                setReceiveBufferSize(windowBytes);
+            }
+        }
+
         private void sampleRoundTrip() throws IOException {
             if (sampleCount < ROUND_TRIP_SAMPLE_COUNT) {
                 roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - requestNanos);
-                double windowBytes =
-                        Math.clamp(roundTripNanos * WINDOW_BYTES_PER_NANO, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+                windowBytes =
+                        (int) Math.clamp(roundTripNanos * WINDOW_BYTES_PER_NANO, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
                 isBatching = ++sampleCount == ROUND_TRIP_SAMPLE_COUNT && roundTripNanos <= MAX_ROUND_TRIP_NANOS;
                 if (isBatching) {
-                    setReceiveBufferSize((int) windowBytes);
+                    setReceiveBufferSize(windowBytes);
                 }
             }
         }

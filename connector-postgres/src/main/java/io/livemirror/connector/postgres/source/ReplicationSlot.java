@@ -70,10 +70,16 @@ public record ReplicationSlot(String ownerId, int sourceId, int generation) {
 
     /** Ends the WAL sender of a previous leader, which the server may not know to be dead. */
     public void terminateSender(SourceConnection connection) throws SQLException {
-        connection.queryRows(
-                "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = ? AND active",
-                _ -> true,
-                name());
+        // A sender whose receiver has stopped reading blocks on its last message, until it gets a second signal.
+        String query =
+                "SELECT pg_terminate_backend(active_pid, 20) FROM pg_replication_slots WHERE slot_name = ? AND active";
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+        boolean isActive = true;
+        while (isActive && System.nanoTime() - deadlineNanos < 0) {
+            isActive = connection
+                    .queryRows(query, row -> row.getBoolean(1), name())
+                    .contains(false);
+        }
     }
 
     /**
