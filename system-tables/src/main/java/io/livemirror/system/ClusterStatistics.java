@@ -22,6 +22,10 @@ public final class ClusterStatistics {
     private static final long WAIT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long MAX_WAIT_MILLIS = 100;
+
+    /** The first collection runs cold code, and until it ends every table looks empty. */
+    private static final long FIRST_WAIT_MILLIS = 1000;
+
     private static final int NODES_PER_AGE_STEP = 8;
 
     private static final int MAX_ALWAYS_COLLECTED_TABLE_COUNT = 64;
@@ -56,6 +60,7 @@ public final class ClusterStatistics {
     private final Map<Integer, CompletableFuture<Boolean>> extraRefreshes = new HashMap<>();
 
     private long refreshStartNanos;
+    private boolean hasStartedCollection;
     private CompletableFuture<Boolean> refresh = CompletableFuture.completedFuture(true);
 
     public ClusterStatistics(StatusExchange exchange, Clock clock) {
@@ -118,8 +123,10 @@ public final class ClusterStatistics {
     }
 
     private CompletableFuture<Boolean> startCollection(@Nullable Set<Integer> tableIds) {
+        long timeoutMillis = hasStartedCollection ? MAX_WAIT_MILLIS : FIRST_WAIT_MILLIS;
+        hasStartedCollection = true;
         return CompletableFuture.supplyAsync(() -> collectSamples(tableIds), Thread::startVirtualThread)
-                .completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+                .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS);
     }
 
     private boolean collectSamples(@Nullable Set<Integer> tableIds) {
