@@ -51,6 +51,7 @@ final class AggregateCache {
     /** A query with more groups in one source uses a {@link SharedPartial}. */
     private static final int MAX_UNSHARED_GROUP_COUNT = 1 << 13;
 
+    private static final int MAX_UNSHARED_BYTES = 512 << 10;
     private static final long SHARING_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final int minPartialRowCount;
@@ -219,9 +220,9 @@ final class AggregateCache {
             return sharedPartial;
         }
 
-        /** Takes the number of groups in one source, and returns whether later runs use a shared partial. */
-        synchronized boolean reportGroupCount(int groupCount) {
-            if (groupCount > MAX_UNSHARED_GROUP_COUNT
+        /** Takes the partial of one source, and returns whether later runs use a shared partial. */
+        synchronized boolean reportSourcePartial(Aggregator partial) {
+            if ((partial.getGroupCount() > MAX_UNSHARED_GROUP_COUNT || partial.getRetainedBytes() > MAX_UNSHARED_BYTES)
                     && sharedPartial == null
                     && !isClosed
                     && clock.getMonotonicNanos() - nextSharingNanos >= 0) {

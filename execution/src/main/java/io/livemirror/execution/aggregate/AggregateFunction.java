@@ -48,7 +48,10 @@ enum AggregateFunction {
     JSONB_OBJECT_AGG(Family.COLLECTION),
     PERCENTILE_CONT(Family.ORDERED_SET),
     PERCENTILE_DISC(Family.ORDERED_SET),
-    MODE(Family.ORDERED_SET);
+    MODE(Family.ORDERED_SET),
+    HISTOGRAM_COUNT(Family.HISTOGRAM),
+    HISTOGRAM_PERCENTILE_CONT(Family.HISTOGRAM),
+    HISTOGRAM_PERCENTILE_DISC(Family.HISTOGRAM);
 
     /** Functions that share their type rules and their state. */
     enum Family {
@@ -62,7 +65,9 @@ enum AggregateFunction {
         VARIANCE,
         REGRESSION,
         COLLECTION,
-        ORDERED_SET
+        ORDERED_SET,
+        /** Only the planner calls these. */
+        HISTOGRAM
     }
 
     private static final Map<String, AggregateFunction> BY_NAME = Arrays.stream(values())

@@ -20,7 +20,8 @@ public final class AggregateFunctions {
     private AggregateFunctions() {}
 
     public static boolean isAggregate(String name) {
-        return AggregateFunction.findByName(name) != null;
+        AggregateFunction function = AggregateFunction.findByName(name);
+        return function != null && function.getFamily() != Family.HISTOGRAM;
     }
 
     /** Returns whether the function requires a WITHIN GROUP clause. */
@@ -64,7 +65,8 @@ public final class AggregateFunctions {
                 : argumentTypes.getFirst().removeModifiers();
         TypeKind kind = type.kind();
         return switch (function) {
-            case COUNT, APPROX_COUNT_DISTINCT, REGR_COUNT -> DataType.BIGINT;
+            case COUNT, APPROX_COUNT_DISTINCT, REGR_COUNT, HISTOGRAM_COUNT -> DataType.BIGINT;
+            case HISTOGRAM_PERCENTILE_CONT -> DataType.DOUBLE;
             case SUM -> kind == TypeKind.BIGINT ? DataType.NUMERIC : kind.isInteger() ? DataType.BIGINT : type;
             case AVG, VARIANCE, VAR_SAMP, VAR_POP, STDDEV, STDDEV_SAMP, STDDEV_POP ->
                 kind.isInteger() ? DataType.NUMERIC : kind.isFloatingPoint() ? DataType.DOUBLE : type;
@@ -112,6 +114,7 @@ public final class AggregateFunctions {
                                         : DataType.NUMERIC,
                                 DataType.BIGINT);
             case SKETCH -> List.of(DataType.BYTEA);
+            case HISTOGRAM -> List.of(DataType.BYTEA, DataType.DOUBLE).subList(0, argumentTypes.size());
             case VARIANCE, REGRESSION ->
                 isFloatingPoint
                         ? Collections.nCopies(MomentsAccumulator.MOMENT_COUNT, DataType.DOUBLE)
@@ -147,7 +150,7 @@ public final class AggregateFunctions {
             case BOOLEAN -> isUnknown || kind == TypeKind.BOOLEAN ? DataType.BOOLEAN : null;
             case BITWISE -> kind.isInteger() ? type : null;
             case VARIANCE -> isNumber(kind) ? type : isUnknown ? DataType.DOUBLE : null;
-            case REGRESSION, COLLECTION, ORDERED_SET ->
+            case REGRESSION, COLLECTION, ORDERED_SET, HISTOGRAM ->
                 switch (function) {
                     case ARRAY_AGG, JSON_AGG, JSONB_AGG, MODE -> knownType;
                     default -> null;

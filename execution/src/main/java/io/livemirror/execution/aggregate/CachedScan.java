@@ -115,7 +115,7 @@ final class CachedScan implements MorselSource {
                 lastRetentionNanos = System.nanoTime();
                 morsels.forEach(morsel -> morsel.requestRetention(morsel.partial));
             }
-            boolean isShared = query.reportGroupCount(aggregator.getGroupCount());
+            boolean isShared = query.reportSourcePartial(aggregator);
             if (aggregator.getGroupCount() <= maxGroupCount) {
                 return aggregator;
             }

@@ -48,6 +48,7 @@ final class HashAggregation implements BlockingOperator {
     private static final int MAX_REUSED_TABLE_BYTES = 8 << 20;
     private static final int SPARSE_SLOTS_PER_ROW = 16;
     private static final int MAX_SPARSE_SLOT_COUNT = 1 << 19;
+    private static final int MAX_SERIAL_MERGE_BYTES = 32 << 20;
     private static final int MAX_PARTITION_LEVEL = 3;
     private static final String PURPOSE = "an aggregation";
 
@@ -99,7 +100,12 @@ final class HashAggregation implements BlockingOperator {
         for (int index = 1; index < sinks.size(); index++) {
             mergedGroupCount += sinks.get(index).aggregator.getGroupCount();
         }
-        if (partitions != null || mergedGroupCount > MAX_SERIAL_MERGE_GROUP_COUNT) {
+        if (partitions != null
+                || mergedGroupCount > MAX_SERIAL_MERGE_GROUP_COUNT
+                || sinks.stream()
+                                .mapToLong(sink -> sink.aggregator.getRetainedBytes())
+                                .sum()
+                        > MAX_SERIAL_MERGE_BYTES) {
             context.runInParallel(sinks.size(), index -> sinks.get(index).releaseRows());
             return createPartitionSource(getPartitions());
         }

@@ -46,11 +46,12 @@ record OrderedSetFunction(AggregateFunction function, List<DataType> types, bool
 
     /** Gives access to the values at a range of ranks, which count from 0 in ascending order. */
     @FunctionalInterface
-    private interface RankSelector {
+    interface RankSelector {
         LongFunction<Object> selectRanks(long lowRank, long highRank);
     }
 
-    private @Nullable Object findPercentile(RankSelector selector, long count, double fraction) {
+    @Nullable
+    Object findPercentile(RankSelector selector, long count, double fraction) {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new LivemirrorException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE,

@@ -22,7 +22,7 @@ final class SharedPartial {
     private static final int MAX_GROUP_COUNT = 1 << 21;
     private static final long LOCK_TIMEOUT_MILLIS = 200;
 
-    /** The runs of a hedge or of another gateway that read other sources, after which those replace the cached ones. */
+    /** A hedge or a late replica changes the sources of one run. Only after this many such runs does the partial follow. */
     private static final int MAX_BYPASS_COUNT = 2;
 
     /** After this many consecutive runs that could not correct it, the query returns to partials per source. */
@@ -106,10 +106,14 @@ final class SharedPartial {
 
     /** A source can be added, but not removed: without its pin, its rows are unknown. */
     private boolean tryAcceptSources(List<Input> inputs) {
-        if (inputs.stream().filter(this::isCached).count() < rangesBySourceId.size()) {
-            if (2 * inputs.size() <= rangesBySourceId.size() && ++bypassCount <= MAX_BYPASS_COUNT) {
-                return false;
-            }
+        long cachedCount = inputs.stream().filter(this::isCached).count();
+        boolean lacksSources = cachedCount < rangesBySourceId.size();
+        if ((lacksSources || cachedCount < inputs.size())
+                && 3 * rangesBySourceId.size() >= 2 * inputs.size()
+                && ++bypassCount <= MAX_BYPASS_COUNT) {
+            return false;
+        }
+        if (lacksSources) {
             discardContent();
         }
         bypassCount = 0;

@@ -156,6 +156,14 @@ public final class CardinalityEstimator {
         return Math.min(inputRowCount, keyCount);
     }
 
+    /** Returns the number of integers in a column's range, or infinity if that is unknown. */
+    double findRangeSize(ColumnReference column) {
+        ColumnEstimate estimate = getColumn(column);
+        return estimate.minimum() > estimate.maximum()
+                ? Double.POSITIVE_INFINITY
+                : estimate.maximum() - estimate.minimum() + 1;
+    }
+
     /** Assumes few values if there are no statistics. */
     double estimateDistinctCount(Expression value) {
         return getColumn(value).getDistinctCount(DEFAULT_GROUP_COUNT) * getRemainingFraction(value);

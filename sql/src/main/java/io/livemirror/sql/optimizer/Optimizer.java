@@ -19,7 +19,7 @@ public final class Optimizer {
         plan = new InequalityDecorrelator(allocator).decorrelatePlan(plan, outputs);
         plan = ExpressionSimplifier.simplifyAggregates(ColumnPruner.prunePlan(plan, outputs));
         plan = new GroupingSetRewriter(allocator).rewritePlan(plan);
-        plan = new DistinctAggregateRewriter(allocator).rewritePlan(plan);
+        plan = new DistinctAggregateRewriter(allocator).rewritePlan(HistogramRewriter.rewritePlan(plan));
         plan = new OrderedSetRewriter(allocator).rewritePlan(plan);
         CardinalityEstimator estimator = new CardinalityEstimator();
         EagerAggregation aggregation = new EagerAggregation(allocator, estimator);

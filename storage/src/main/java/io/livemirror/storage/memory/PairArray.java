@@ -62,7 +62,9 @@ public final class PairArray {
             return;
         }
         int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
-        int digitBits = Math.ceilDiv(bitCount, Math.ceilDiv(bitCount, MAX_DIGIT_BITS));
+        // A pass visits every value of a digit, so few pairs get short digits.
+int maxDigitBits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(size), 4, MAX_DIGIT_BITS);
+int digitBits = Math.ceilDiv(bitCount, Math.ceilDiv(bitCount, maxDigitBits));
         long[] target = new long[pairs.length];
         for (int shift = 0; shift < bitCount; shift += digitBits) {
             distributeByDigit(target, minimum, shift, digitBits);

@@ -1,0 +1,76 @@
+package io.livemirror.sql.optimizer;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.logical.AggregateInvocation;
+import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Aggregate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes {@code count(DISTINCT)} and percentiles of an integer column with a small range from the count of each value.
+ * That is exact whatever the values are; outdated statistics only make it slower.
+ */
+final class HistogramRewriter {
+    /** The counts of one group then fit the processor's cache. */
+    private static final int MAX_RANGE = 1 << 18;
+
+    private HistogramRewriter() {}
+
+    static LogicalNode rewritePlan(LogicalNode plan) {
+        return plan.rewriteBottomUp(node -> node.getOperator() instanceof Aggregate aggregate
+                        && !aggregate.calls().stream().allMatch(AggregateDecomposition::isDecomposable)
+                ? rewriteAggregate(aggregate, node)
+                : node);
+    }
+
+    private static LogicalNode rewriteAggregate(Aggregate aggregate, LogicalNode node) {
+        CardinalityEstimator estimator = new CardinalityEstimator();
+        estimator.estimateRowCount(node.getInput());
+        List<AggregateInvocation> calls = new ArrayList<>();
+        for (AggregateInvocation call : aggregate.calls()) {
+            AggregateInvocation rewritten =
+                    call.isDistinct() || !call.orderKeys().isEmpty() ? rewriteCall(call, estimator) : call;
+            if (rewritten == null) {
+                return node;
+            }
+            calls.add(rewritten);
+        }
+        return LogicalNode.of(new Aggregate(aggregate.keys(), calls), node.getInput());
+    }
+
+    private static @Nullable AggregateInvocation rewriteCall(AggregateInvocation call, CardinalityEstimator estimator) {
+        boolean isSupported = switch (call.name()) {
+            case "count" -> call.isDistinct();
+            case "percentile_cont", "percentile_disc" ->
+                !call.orderKeys().getFirst().isDescending()
+                        && isValidFraction(call.arguments().get(1));
+            default -> false;
+        };
+        if (!isSupported) {
+            return null;
+        }
+        List<Expression> arguments = new ArrayList<>(call.arguments());
+        if (call.name().equals("percentile_cont") && arguments.getFirst() instanceof Expression.Cast cast) {
+            arguments.set(0, cast.operand());
+        }
+        return arguments.getFirst() instanceof ColumnReference column
+                        && column.type().kind().isInteger()
+                        && estimator.findRangeSize(column) <= MAX_RANGE
+                ? new AggregateInvocation(
+                        call.column(), "histogram_" + call.name(), arguments, false, call.filter(), List.of())
+                : null;
+    }
+
+    private static boolean isValidFraction(Expression fraction) {
+        return fraction instanceof Literal literal
+                && !literal.isNull()
+                && literal.type().equals(DataType.DOUBLE)
+                && Double.longBitsToDouble(literal.longValue()) >= 0
+                && Double.longBitsToDouble(literal.longValue()) <= 1;
+    }
+}
