@@ -33,7 +33,10 @@ public final class BufferPool {
     private static final int TARGET_SEGMENT_COUNT = 256;
     private static final int SAMPLE_COUNT = 8;
     /** After this many sweeps that free too little, a sweep also evicts referenced buffers. */
-    private static final int SECOND_CHANCE_SWEEP_COUNT = 4;
+    private static final int SECOND_CHANCE_SWEEP_COUNT = 6;
+
+    /** After a sweep that frees too little, the largest buffers go first, down to this size: they save the fewest reads per byte. */
+    private static final int SMALL_BUFFER_BYTES = 40 << 10;
 
     private static final int MAX_SWEEP_COUNT = 32;
     private static final long ALLOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -153,6 +156,9 @@ public final class BufferPool {
             segment = sweepOldest(
                     region,
                     sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : segmentBytes / 2,
+                    sweepCount == 0
+                            ? Long.MAX_VALUE
+                            : Math.max(SMALL_BUFFER_BYTES, (6L * SMALL_BUFFER_BYTES) >> sweepCount),
                     sweepCount >= MAX_SWEEP_COUNT / 2);
             if (segment == null) {
                 return null;
@@ -180,7 +186,7 @@ public final class BufferPool {
                 boolean isInRegion = segment.region == region;
                 if ((isInRegion || !exceedsShare(region, segmentBytes) || region == Region.INDEX)
                         && segment.countLiveBytes() <= (isInRegion ? segmentBytes - minFreeBytes : 0)) {
-                    segment.sweepBuffers(Long.MAX_VALUE, true);
+                    segment.sweepBuffers(Long.MAX_VALUE, Long.MAX_VALUE, true);
                     if (isInRegion ? segment.getFreeBytes() >= minFreeBytes : segment.isEmpty()) {
                         return queues.moveToEnd(segment, region);
                     }
@@ -195,7 +201,8 @@ public final class BufferPool {
      * Claims and sweeps the oldest segment that {@code region} may take memory from. Only its own keeps referenced
      * buffers. With {@code prefersOwn}, it is taken first, because those of the other regions have proved to be pinned.
      */
-    private @Nullable PoolSegment sweepOldest(Region region, long maxKeptBytes, boolean prefersOwn) {
+    private @Nullable PoolSegment sweepOldest(
+            Region region, long maxKeptBytes, long maxBufferBytes, boolean prefersOwn) {
         Region first = prefersOwn || exceedsShare(region, segmentBytes)
                 ? region
                 : exceedsShare(Region.INDEX, -segmentBytes)
@@ -205,7 +212,8 @@ public final class BufferPool {
             PoolSegment segment = queues.claimOldest(victim);
             if (segment != null) {
                 getState(victim).isEvicting = segment.countLiveBytes() > 0;
-                segment.sweepBuffers(victim == region && victim != Region.TRANSIENT ? maxKeptBytes : 0, false);
+                segment.sweepBuffers(
+                        victim == region && victim != Region.TRANSIENT ? maxKeptBytes : 0, maxBufferBytes, false);
                 return segment;
             }
         }
@@ -233,7 +241,8 @@ public final class BufferPool {
         while (true) {
             long maxSweepCount = MAX_SWEEP_COUNT + byteCount / getMaxPooledBytes();
             for (int sweepCount = 0; sweepCount < maxSweepCount && needsEviction(region, byteCount); sweepCount++) {
-                releaseIfEmpty(sweepOldest(region, sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : 0, false));
+                releaseIfEmpty(sweepOldest(
+                        region, sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : 0, Long.MAX_VALUE, false));
             }
             PoolSegment segment =
                     queues.tryAddDedicatedSegment(region, byteCount, isQuery ? getCapacityBytes() : Long.MAX_VALUE);
@@ -263,7 +272,7 @@ public final class BufferPool {
     /** Returns one segment to the system, if the pool is above its capacity. */
     public void releaseExcess() {
         if (getUsedBytes() > getCapacityBytes()) {
-            releaseIfEmpty(sweepOldest(Region.COLUMNS, 0, false));
+            releaseIfEmpty(sweepOldest(Region.COLUMNS, 0, 0, false));
         }
     }
 
@@ -281,7 +290,7 @@ public final class BufferPool {
             for (int remainingCount = queues.countSegments(region); remainingCount > 0; remainingCount--) {
                 PoolSegment segment = queues.claimOldest(region);
                 if (segment != null) {
-                    segment.sweepBuffers(0, false);
+                    segment.sweepBuffers(0, 0, false);
                 }
                 releaseIfEmpty(segment);
             }

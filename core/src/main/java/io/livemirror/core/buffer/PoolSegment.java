@@ -80,8 +80,8 @@ final class PoolSegment {
         return byteCount;
     }
 
-    /** Keeps the pinned buffers, and up to {@code maxKeptBytes} of the referenced ones, or of all live ones. */
-    synchronized void sweepBuffers(long maxKeptBytes, boolean keepsUnreferenced) {
+    /** Keeps the pinned buffers, and up to {@code maxKeptBytes} of the referenced ones, or of all live ones, that have at most {@code maxBufferBytes}. */
+    synchronized void sweepBuffers(long maxKeptBytes, long maxBufferBytes, boolean keepsUnreferenced) {
         // Concurrent reads end in any order.
         entries.sort(Comparator.comparingInt(Entry::offset));
         List<Entry> keptEntries = new ArrayList<>();
@@ -89,6 +89,7 @@ final class PoolSegment {
         for (Entry entry : entries) {
             BufferTable table = entry.table;
             boolean isKept = !table.isClosed()
+                    && entry.byteCount <= maxBufferBytes
                     && (keepsUnreferenced || table.isReferenced(entry.index))
                     && Math.max(usedBytes, (long) keptEntries.size() * MIN_BYTES_PER_ENTRY)
                                     + alignSize(entry.byteCount + 1L)

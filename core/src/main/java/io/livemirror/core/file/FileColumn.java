@@ -7,6 +7,7 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.BytesVector;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
@@ -67,7 +68,11 @@ final class FileColumn {
         return getBlockCount() + 1;
     }
 
-    /** Returns a table with a slot for each block, then one for the directory, and one for {@link ValueReader}. */
+    int getHeadSlot(int blockIndex) {
+        return getChecksumSlot() + 1 + blockIndex;
+    }
+
+    /** Returns a table with a slot for each block, then one for the directory, and then those of {@link ValueReader}. */
     BufferTable getBuffers() {
         BufferTable table = buffers.get();
         return table != null ? table : createBuffers();
@@ -76,7 +81,7 @@ final class FileColumn {
     private synchronized BufferTable createBuffers() {
         BufferTable table = buffers.get();
         if (table == null) {
-            table = new BufferTable(getChecksumSlot() + 1);
+            table = new BufferTable(getHeadSlot(type.getPhysicalType() == PhysicalType.LONG ? 0 : getBlockCount()));
             buffers = new WeakReference<>(table);
         }
         return table;

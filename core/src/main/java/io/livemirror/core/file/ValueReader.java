@@ -21,17 +21,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads single values of large blocks of byte strings, when those do not fit the pool. A file has one checksum per block,
  * so the first read takes the whole block, and records a checksum for each of its pages. Later reads take only the pages
- * of the block's offsets and of the value. The checksums are one buffer per column, in which 0 means unknown.
+ * of the value, and those of the block's offsets unless the pool still has them. The checksums are one buffer per column, in which 0 means unknown.
  */
 record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
     /** Reading a value costs about as much as reading and verifying this much of a block. */
     static final int COST_BYTES = 24 << 10;
 
     private static final int PAGE_BYTES = PagedRange.PAGE_BYTES;
-    private static final int MAX_HEAD_BYTES = 3 * PAGE_BYTES;
-    /** A block on the heap would make the code of all blocks polymorphic. */
-    private static final ThreadLocal<MemorySegment> HEAD_BUFFERS =
-            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_HEAD_BYTES));
+    private static final int READ_BUFFER_BYTES = 4 * PAGE_BYTES;
+
+    private static final ThreadLocal<MemorySegment> READ_BUFFERS =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(READ_BUFFER_BYTES, BufferTable.ALIGNMENT));
+
+    /** Where a value's suffix is in the file. {@code bytes} has the length of the value, and starts with its prefix. */
+    private record Location(long start, byte[] bytes, boolean isNull) {}
 
     boolean hasChecksums(int blockIndex, Extent extent) {
         return findChecksums(blockIndex, extent.offset(), extent.offset() + 1) != null;
@@ -66,26 +69,17 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
     /** Returns a block whose only row is that at {@code rowIndex}, or null if the whole block must be read. */
     @Nullable
     ColumnBlock tryReadValue(int blockIndex, Extent extent, BlockHeader header, int rowIndex) {
-        BytesBlock head = tryReadHead(blockIndex, extent, header);
-        if (head == null) {
+        Location location = tryLocateValue(blockIndex, extent, header, rowIndex);
+        if (location == null
+                || !tryReadRange(
+                        blockIndex,
+                        extent,
+                        location.start,
+                        MemorySegment.ofArray(location.bytes).asSlice(header.prefixLength()))) {
             return null;
         }
-        long start = extent.offset() + head.getSuffixPosition(rowIndex);
-        boolean isNull = head.isNull(rowIndex);
-        int suffixLength = isNull ? 0 : head.getByteLength(rowIndex) - header.prefixLength();
-        MemorySegment suffix = tryReadRange(blockIndex, extent, start, start + suffixLength);
-        if (suffix == null) {
-            return null;
-        }
-        byte[] value = new byte[header.prefixLength() + suffixLength];
-        MemorySegment.copy(
-                head.data(),
-                Layouts.BYTE,
-                getHeadBytes(header) - header.prefixLength(),
-                value,
-                0,
-                header.prefixLength());
-        MemorySegment.copy(suffix, Layouts.BYTE, 0, value, header.prefixLength(), suffixLength);
+        byte[] value = location.bytes;
+        boolean isNull = location.isNull;
         if (header.encoding() == BlockHeader.Encoding.COMPRESSED && !isNull) {
             return CompressedBlock.decodeValue(value, column.symbolSupplier.get());
         }
@@ -96,9 +90,10 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
 
     /** Starts reading the block's offsets, or if {@code hasHead}, waits for those and starts reading the value. */
     void requestValue(int blockIndex, Extent extent, BlockHeader header, int rowIndex, boolean hasHead) {
-        BytesBlock head = hasHead ? tryReadHead(blockIndex, extent, header) : null;
-        long start = extent.offset() + (head == null ? 0 : head.getSuffixPosition(rowIndex));
-        long byteCount = head == null ? getHeadBytes(header) : head.getByteLength(rowIndex) - header.prefixLength();
+        boolean isHeadPooled = BufferTable.getAddress(buffers.readSlot(column.getHeadSlot(blockIndex))) != 0;
+        Location location = hasHead || isHeadPooled ? tryLocateValue(blockIndex, extent, header, rowIndex) : null;
+        long start = location == null ? extent.offset() : location.start;
+        long byteCount = location == null ? getHeadBytes(header) : location.bytes.length - header.prefixLength();
         if (byteCount > 0) {
             column.file.file().requestRange(start, start + byteCount);
         }
@@ -110,40 +105,68 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
                 + header.prefixLength();
     }
 
-    private @Nullable BytesBlock tryReadHead(int blockIndex, Extent extent, BlockHeader header) {
-        MemorySegment head = tryReadRange(blockIndex, extent, extent.offset(), extent.offset() + getHeadBytes(header));
-        return head == null
-                ? null
-                : new BytesBlock(
-                        HEAD_BUFFERS.get().asSlice(0, head.byteSize()).copyFrom(head),
-                        header.rowCount(),
-                        header.width(),
-                        header.prefixLength(),
-                        header.statistics());
+    private @Nullable Location tryLocateValue(int blockIndex, Extent extent, BlockHeader header, int rowIndex) {
+        long headBytes = getHeadBytes(header);
+        if (headBytes == 0) {
+            return locateValue(NativeMemory.getSegment(0, 0), extent, header, rowIndex);
+        }
+        int slot = column.getHeadSlot(blockIndex);
+        long address = buffers.tryPin(slot, true);
+        if (address == 0) {
+            // A thread that waits for the disk holds no memory of the pool.
+            MemorySegment head = MemorySegment.ofArray(new byte[(int) headBytes]);
+            if (!tryReadRange(blockIndex, extent, extent.offset(), head)) {
+                return null;
+            }
+            try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.COLUMNS, headBytes)) {
+                address = allocation.publishAndPin(
+                        buffers, slot, allocation.getMemory().copyFrom(head));
+            }
+        }
+        try {
+            return locateValue(NativeMemory.getSegment(address, headBytes), extent, header, rowIndex);
+        } finally {
+            buffers.releasePin(slot);
+        }
     }
 
-    /** Returns null unless each page has its recorded checksum. A read of the whole block then decides whether it is damaged. */
-    private @Nullable MemorySegment tryReadRange(int blockIndex, Extent extent, long start, long end) {
-        if (start == end) {
-            return MemorySegment.ofArray(new byte[0]);
+    private static Location locateValue(MemorySegment headBytes, Extent extent, BlockHeader header, int rowIndex) {
+        BytesBlock head = new BytesBlock(
+                headBytes, header.rowCount(), header.width(), header.prefixLength(), header.statistics());
+        boolean isNull = head.isNull(rowIndex);
+        byte[] bytes = new byte[isNull ? header.prefixLength() : head.getByteLength(rowIndex)];
+        MemorySegment.copy(
+                headBytes, Layouts.BYTE, headBytes.byteSize() - header.prefixLength(), bytes, 0, header.prefixLength());
+        return new Location(extent.offset() + head.getSuffixPosition(rowIndex), bytes, isNull);
+    }
+
+    /** Returns false unless each page has its recorded checksum. A read of the whole block then decides whether it is damaged. */
+    private boolean tryReadRange(int blockIndex, Extent extent, long start, MemorySegment target) {
+        if (target.byteSize() == 0) {
+            return true;
         }
         long pagesStart = Math.max(extent.offset(), start & -PAGE_BYTES);
-        long pagesEnd = Math.min(extent.getEndOffset(), (end + PAGE_BYTES - 1) & -PAGE_BYTES);
+        long pagesEnd = Math.min(extent.getEndOffset(), (start + target.byteSize() + PAGE_BYTES - 1) & -PAGE_BYTES);
         int[] expected = findChecksums(blockIndex, pagesStart, pagesEnd);
         if (expected == null) {
-            return null;
+            return false;
         }
         column.file.loadRange(pagesStart, pagesEnd);
-        MemorySegment pages =
-                NativeMemory.getSegment(NativeMemory.allocateBytes(pagesEnd - pagesStart), pagesEnd - pagesStart);
+        boolean isLarge = pagesEnd - pagesStart > READ_BUFFER_BYTES;
+        MemorySegment pages = NativeMemory.getSegment(
+                isLarge
+                        ? NativeMemory.allocateBytes(pagesEnd - pagesStart)
+                        : READ_BUFFERS.get().address(),
+                pagesEnd - pagesStart);
         try {
-            return column.file.tryRead(
-                            pagesStart, pages, () -> Arrays.equals(computeChecksums(pagesStart, pages), expected))
-                    ? MemorySegment.ofArray(
-                            pages.asSlice(start - pagesStart, end - start).toArray(Layouts.BYTE))
-                    : null;
+            boolean isIntact = column.file.tryRead(
+                    pagesStart, pages, () -> Arrays.equals(computeChecksums(pagesStart, pages), expected));
+            target.copyFrom(pages.asSlice(start - pagesStart, target.byteSize()));
+            return isIntact;
         } finally {
-            NativeMemory.freeBytes(pages.address());
+            if (isLarge) {
+                NativeMemory.freeBytes(pages.address());
+            }
         }
     }
 

@@ -63,8 +63,8 @@ public final class PairArray {
         }
         int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
         // A pass visits every value of a digit, so few pairs get short digits.
-int maxDigitBits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(size), 4, MAX_DIGIT_BITS);
-int digitBits = Math.ceilDiv(bitCount, Math.ceilDiv(bitCount, maxDigitBits));
+        int maxDigitBits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(size), 4, MAX_DIGIT_BITS);
+        int digitBits = Math.ceilDiv(bitCount, Math.ceilDiv(bitCount, maxDigitBits));
         long[] target = new long[pairs.length];
         for (int shift = 0; shift < bitCount; shift += digitBits) {
             distributeByDigit(target, minimum, shift, digitBits);
