@@ -36,7 +36,7 @@ public final class BufferPool {
     private static final int SECOND_CHANCE_SWEEP_COUNT = 6;
 
     /** After a sweep that frees too little, the largest buffers go first, down to this size: they save the fewest reads per byte. */
-    private static final int SMALL_BUFFER_BYTES = 40 << 10;
+    public static final int SMALL_BUFFER_BYTES = 40 << 10;
 
     private static final int MAX_SWEEP_COUNT = 32;
     private static final long ALLOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

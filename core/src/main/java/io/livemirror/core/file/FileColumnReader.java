@@ -52,6 +52,7 @@ public final class FileColumnReader implements EncodedColumn {
     private int readBytes = MAX_READ_BYTES;
     private int readBlockCount;
     private int sequentialBlockCount;
+    private boolean keepsBlocks;
     private boolean hasWaited;
     private boolean isReadingAhead;
 
@@ -188,13 +189,33 @@ public final class FileColumnReader implements EncodedColumn {
         ValueReader values = new ValueReader(column, getBuffers(), pool);
         ColumnBlock value = values.tryReadValue(blockIndex, extent, readHeader(blockIndex), rowIndex & BLOCK_MASK);
         if (value == null) {
-            ColumnBlock whole = getBlock(blockIndex);
-            values.recordChecksums(
-                    blockIndex,
-                    extent,
-                    (whole instanceof CompressedBlock compressed ? compressed.codes() : (BytesBlock) whole).data());
+            recordChecksums(blockIndex);
         }
         return value;
+    }
+
+    private void recordChecksums(int blockIndex) {
+        ColumnBlock whole = getBlock(blockIndex);
+        new ValueReader(column, getBuffers(), pool)
+                .recordChecksums(
+                        blockIndex,
+                        getExtent(blockIndex),
+                        (whole instanceof CompressedBlock compressed ? compressed.codes() : (BytesBlock) whole).data());
+    }
+
+    /** Loads the blocks into the pool. If that is full, it keeps only the checksums of those whose values can be read singly. */
+    public void prepareValueReads() {
+        long blockBytes = (column.dictionaryExtent.offset() - column.startOffset) / Math.max(1, column.getBlockCount());
+        keepsBlocks = blockBytes <= BufferPool.SMALL_BUFFER_BYTES || !pool.isEvicting(BufferPool.Region.COLUMNS);
+        for (int blockIndex = 0; blockIndex < column.getBlockCount(); blockIndex++) {
+            int byteCount = getExtent(blockIndex).size();
+            if (keepsBlocks && byteCount <= pool.getMaxPooledBytes()) {
+                getBlock(blockIndex);
+            } else if (byteCount >= ValueReader.COST_BYTES && byteCount <= pool.getMaxPooledBytes()) {
+                recordChecksums(blockIndex);
+            }
+        }
+        releaseBlocks();
     }
 
     private BlockHeader readHeader(int blockIndex) {
@@ -293,7 +314,7 @@ public final class FileColumnReader implements EncodedColumn {
                 || (isSequential
                         && pool.isEvicting(BufferPool.Region.COLUMNS)
                         && ThreadLocalRandom.current().nextInt(ADMISSION_INTERVAL) != 0);
-        return isTransient ? BufferPool.Region.TRANSIENT : BufferPool.Region.COLUMNS;
+        return isTransient && !keepsBlocks ? BufferPool.Region.TRANSIENT : BufferPool.Region.COLUMNS;
     }
 
     /** Reads consecutive slots, of which the first has {@code extent}. Pins that one, and returns its address. */

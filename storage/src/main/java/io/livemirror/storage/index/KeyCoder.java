@@ -66,6 +66,10 @@ public final class KeyCoder {
         return layouts;
     }
 
+    public List<ColumnSchema> getColumns() {
+        return columns;
+    }
+
     public boolean isExact(long code) {
         return isSingleLong || code >>> PACKED_BITS != HASHED_TAG;
     }

@@ -1,5 +1,6 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
@@ -48,6 +49,9 @@ public abstract class RowGroupReplacement implements Task {
     @Override
     public final void prepare() throws IOException {
         target = createTarget();
+        if (target != null && target.getData() instanceof FileData file) {
+            file.prepareValueReads(table.getReplayedColumns());
+        }
         copiedThroughTimestamp = timestamp;
         copyNewDeletions();
     }

@@ -5,6 +5,7 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.file.DataFile;
@@ -115,6 +116,22 @@ public final class FileData extends RowData implements VerifiedCopy {
                         .putInt(schema.version())
                         .array());
         writer.finish();
+    }
+
+    /** Reads {@code columns} in the background, because random keys would make replay load all their blocks within a few batches. */
+    public void prepareValueReads(List<ColumnSchema> columns) {
+        if (getRowCount() <= EncodedColumn.BLOCK_ROW_COUNT) {
+            return;
+        }
+        try (RowReader reader = openReader()) {
+            for (ColumnSchema column : columns) {
+                if (reader.findColumn(column.id()) instanceof FileColumnReader stored) {
+                    stored.prepareValueReads();
+                }
+            }
+        } catch (LivemirrorException _) {
+            // A read that needs the value reports it.
+        }
     }
 
     public RowIdMap getRowIds() {

@@ -358,6 +358,7 @@ final class ChangeReplayer {
                 try (PartialRowMerger merger = openMerger()) {
                     vectors = merger.completeColumns(offsets, gatherer);
                 }
+                table.recordReplayedColumns(changes.schema().columns());
             }
             WriteBuffer buffer =
                     (WriteBuffer) Objects.requireNonNull(activeGroup).getData();

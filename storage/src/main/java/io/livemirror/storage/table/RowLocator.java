@@ -77,7 +77,9 @@ final class RowLocator {
         Arrays.fill(groups, 0, probeCount, null);
         int missedCount = collectRecentCandidates(table.getRecentKeys(), probes);
         runProber.findEntries(version.runs(), probes.getCodes(), missedProbeIndexes, missedCount, candidates);
-        resolveCandidates(version, probes);
+        if (resolveCandidates(version, probes)) {
+            table.recordReplayedColumns(version.keyCoder().getColumns());
+        }
         if (probes.hasHashedCodes()) {
             locateCollidingKeys(version, probes);
         }
@@ -119,8 +121,8 @@ final class RowLocator {
         resolveCandidates(version, probes);
     }
 
-    /** Keeps the candidates that are live and have the full key. A key has at most one. */
-    private void resolveCandidates(TableVersion version, KeyProbes probes) {
+    /** Keeps the candidates that are live and have the full key. A key has at most one. Returns whether it has read stored keys. */
+    private boolean resolveCandidates(TableVersion version, KeyProbes probes) {
         int count =
                 findCandidateGroups(version.groups(), version.epochs().getLast().floorRowId());
         findCandidateRows(count);
@@ -144,6 +146,7 @@ final class RowLocator {
         if (hashedCount > 0) {
             confirmCandidates(version, probes, hashedCount);
         }
+        return hashedCount > 0;
     }
 
     /** Compares the stored keys of the first {@code count} candidates with their probes. */

@@ -2,6 +2,7 @@ package io.livemirror.storage.table;
 
 import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.history.InsertionTimeline;
@@ -36,6 +37,7 @@ public final class TableStore {
 
     private final int id;
     private final Map<Integer, SymbolTable> symbolsByColumnId = new ConcurrentHashMap<>();
+    private volatile List<ColumnSchema> replayedColumns = List.of();
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
     private final TableCounters counters = new TableCounters();
@@ -66,6 +68,17 @@ public final class TableStore {
     /** Returns the symbols that the table's last files were compressed with, which each new file updates. Thread-safe. */
     public Map<Integer, SymbolTable> getSymbolsByColumnId() {
         return symbolsByColumnId;
+    }
+
+    /** Returns the columns whose stored values replay has needed: none, a hashed key, or all. Thread-safe. */
+    public List<ColumnSchema> getReplayedColumns() {
+        return replayedColumns;
+    }
+
+    void recordReplayedColumns(List<ColumnSchema> columns) {
+        if (columns.size() > replayedColumns.size()) {
+            replayedColumns = columns;
+        }
     }
 
     public TableSchema getSchema() {

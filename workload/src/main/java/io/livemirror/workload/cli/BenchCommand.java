@@ -28,7 +28,6 @@ import picocli.CommandLine.Option;
         name = "bench",
         description = "Measures freshness lag and query latency at a fixed change rate, and checks every answer.")
 public final class BenchCommand extends MeasurementCommand {
-    private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 16;
 
     @Option(
             names = "--duration",
@@ -122,9 +121,14 @@ public final class BenchCommand extends MeasurementCommand {
         if (existingCluster != null) {
             return new Benchmark(settings, existingCluster, null, System.out).runBenchmark();
         }
-        try (ManagedCluster cluster = startCluster(clusterOptions.createOptions(MAX_DEFAULT_MEMORY_GIBIBYTES), true)) {
+        try (ManagedCluster cluster = startCluster(clusterOptions.createOptions(getMaxDefaultGibibytes()), true)) {
             return new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark();
         }
+    }
+
+    /** The diverse workload's rows are three times as large, and its updates read them. */
+    private int getMaxDefaultGibibytes() {
+        return workloadOptions.kind == WorkloadKind.DIVERSE ? 32 : 16;
     }
 
     private BenchmarkSettings createSettings(Workload workload, boolean isLocal) {
@@ -133,7 +137,7 @@ public final class BenchCommand extends MeasurementCommand {
                 : QueryMix.DEFAULT.withAggregateCache(!omitsCache);
         boolean hasMemoryLimit = isLocal || clusterOptions.memory != null;
         long memoryLimitBytes = hasMemoryLimit
-                ? NodeConfig.parseMemory(clusterOptions.getMemory(MAX_DEFAULT_MEMORY_GIBIBYTES))
+                ? NodeConfig.parseMemory(clusterOptions.getMemory(getMaxDefaultGibibytes()))
                 : Long.MAX_VALUE;
         return new BenchmarkSettings(
                 scenario,
