@@ -96,7 +96,7 @@ public final class BlockEncoder {
 
     private @Nullable EncodedBlock tryEncodeCodes(ColumnVector vector, int rowCount) {
         if (interner == null) {
-            interner = new StringInterner(0);
+            interner = new StringInterner();
         }
         Workspace workspace = WORKSPACES.get();
         if (!(vector instanceof BytesVector bytes

@@ -30,7 +30,7 @@ public final class KernelWarmup {
     private final BlockSelection selection = new BlockSelection();
     private final VectorBuffer longBuffer = new VectorBuffer(DataType.BIGINT);
     private final VectorBuffer textBuffer = new VectorBuffer(DataType.TEXT);
-    private final StringInterner interner = new StringInterner(0);
+    private final StringInterner interner = new StringInterner();
     private final long[] longs = new long[BLOCK_ROW_COUNT];
     private final int[] codes = new int[BLOCK_ROW_COUNT];
     private final byte[] matches = new byte[2 * Long.SIZE];

@@ -19,14 +19,12 @@ public final class StringInterner {
 
     private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
-    private static final int MAX_PRESIZED_BYTES = 2 << 20;
 
-    private final int expectedSize;
     private final VectorBuffer entries = new VectorBuffer(DataType.TEXT);
     private BytesVector values = (BytesVector) entries.toVector();
     private Dictionary dictionary = new Dictionary(values, 0);
     /** Open addressing; a slot holds 32 hash bits above a code plus one, or 0. */
-    private long[] slots;
+    private long[] slots = new long[32];
 
     private long[] hashes = {};
     private int[] newRows = {};
@@ -34,10 +32,6 @@ public final class StringInterner {
     /** For each entry of {@link #translatedDictionary}, its code plus one, or 0 if it has not been seen. */
     private int[] translatedCodes = {};
 
-    public StringInterner(int expectedSize) {
-        this.expectedSize = expectedSize;
-        slots = new long[Integer.highestOneBit(Math.max(expectedSize, 8)) * 4];
-    }
 
     /** Removes all strings and reuses the arrays, which invalidates the earlier dictionaries and values. */
     public void clear() {
@@ -56,7 +50,7 @@ public final class StringInterner {
     }
 
     public long getRetainedBytes() {
-        return values.data().length + 8L * values.starts().length + 8L * slots.length + 4L * translatedCodes.length;
+        return values.data().length + 8L * values.starts().length + 8L * slots.length + 4L * translatedCodes.length + 12L * hashes.length;
     }
 
     /** Returns the strings so far. Later strings do not modify the result, which is the same object until then. */
@@ -84,9 +78,6 @@ public final class StringInterner {
             return;
         }
         BytesVector bytes = (BytesVector) vector;
-        if (getSize() == 0 && rowCount > 0 && rowCount < expectedSize) {
-            presizeEntries(bytes, rowCount);
-        }
         if (getSize() < MIN_BATCHED_SIZE && 2L * (getSize() + rowCount) > slots.length) {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 codes[rowIndex] = nulls != null && nulls[rowIndex]
@@ -171,14 +162,6 @@ public final class StringInterner {
         values = target;
     }
 
-    /** Makes room for the expected strings, if they are like those of {@code sample}. Doubling would allocate thrice that. */
-    private void presizeEntries(BytesVector sample, int rowCount) {
-        long byteCount =
-                Arrays.stream(sample.lengths(), 0, rowCount).asLongStream().sum() * expectedSize / rowCount;
-        entries.extendBytes(expectedSize, Math.clamp(byteCount + byteCount / 16, 0, MAX_PRESIZED_BYTES));
-        entries.reset();
-        values = (BytesVector) entries.toVector();
-    }
 
     /** Hashes each entry of an input dictionary at most once, so that a row costs one array lookup. */
     @SuppressWarnings("ReferenceEquality")

@@ -101,7 +101,7 @@ public final class TransferBuffer {
         }
 
         private boolean tryAppendCodes(DictionaryVector vector, int count) {
-            interner = interner == null ? new StringInterner(0) : interner;
+            interner = interner == null ? new StringInterner() : interner;
             int[] translated = new int[count];
             interner.internRows(
                     new DictionaryVector(vector.codes(), null, vector.dictionary(), vector.dictionarySize()),

@@ -35,10 +35,10 @@ class ShortStringCacheTest {
         for (int lastByteCount = 1; lastByteCount <= 25; lastByteCount++) {
             BytesVector strings = createStrings(lastByteCount);
             int[] expectedCodes = new int[ROW_COUNT];
-            new StringInterner(0).internRows(strings, ROW_COUNT, expectedCodes);
+            new StringInterner().internRows(strings, ROW_COUNT, expectedCodes);
             int[] codes = new int[ROW_COUNT];
 
-            assertThat(cache.tryInternRows(new StringInterner(0), strings, ROW_COUNT, codes))
+            assertThat(cache.tryInternRows(new StringInterner(), strings, ROW_COUNT, codes))
                     .isTrue();
             assertThat(codes).isEqualTo(expectedCodes);
         }
@@ -46,7 +46,7 @@ class ShortStringCacheTest {
 
     @Test
     void stopsAtTooManyDistinctStrings() {
-        StringInterner interner = new StringInterner(0);
+        StringInterner interner = new StringInterner();
 
         assertThat(cache.tryInternRows(interner, createStrings(200), ROW_COUNT, new int[ROW_COUNT]))
                 .isFalse();

@@ -28,7 +28,7 @@ final class Aggregator {
         this.layout = layout;
         calls = layout.calls();
         groupColumns = toArray(layout.groupColumns());
-        groups = new GroupTable(layout.getKeyTypes(), 0);
+        groups = new GroupTable(layout.getKeyTypes());
         argumentColumns = new int[calls.size()][];
         accumulators = new Accumulator[calls.size()];
         for (int index = 0; index < accumulators.length; index++) {

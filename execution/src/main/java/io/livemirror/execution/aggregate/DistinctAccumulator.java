@@ -15,7 +15,7 @@ final class DistinctAccumulator implements Accumulator {
 
     DistinctAccumulator(Accumulator delegate, List<DataType> argumentTypes) {
         this.delegate = delegate;
-        seenRows = new GroupTable(PlanNodes.concatenateTypes(argumentTypes, List.of(DataType.INTEGER)), 0);
+        seenRows = new GroupTable(PlanNodes.concatenateTypes(argumentTypes, List.of(DataType.INTEGER)));
     }
 
     @Override

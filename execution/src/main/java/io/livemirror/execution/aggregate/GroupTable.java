@@ -54,8 +54,7 @@ final class GroupTable {
         }
     }
 
-    GroupTable(List<DataType> types, int expectedGroupCount) {
-        this.expectedGroupCount = expectedGroupCount;
+    GroupTable(List<DataType> types) {
         columns = new KeyColumn[types.size()];
         Arrays.setAll(columns, index -> new KeyColumn(types.get(index)));
     }

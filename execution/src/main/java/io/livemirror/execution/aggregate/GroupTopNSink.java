@@ -78,7 +78,7 @@ public final class GroupTopNSink implements BatchSink {
     }
 
     private GroupTable createTable() {
-        return new GroupTable(PlanNodes.selectTypes(types, node.groupColumns()), 0);
+        return new GroupTable(PlanNodes.selectTypes(types, node.groupColumns()));
     }
 
     private void selectCandidates(Batch batch, boolean isNew, BatchBuilder selected) {

@@ -50,7 +50,7 @@ final class KeyColumn {
 
     KeyColumn(DataType type) {
         this.type = ValueOrder.getEqualityType(type);
-        interner = type.getPhysicalType() == PhysicalType.LONG ? null : new StringInterner(0);
+        interner = type.getPhysicalType() == PhysicalType.LONG ? null : new StringInterner();
         representatives = ValueOrder.isIdentity(this.type) ? null : new VectorBuilder(type);
     }
 

@@ -37,11 +37,11 @@ final class JsonKernels {
                 registry.addSpecialization(
                         format.formatted("->", type, "text"),
                         (row, general) -> createPathKernel(
-                                List.of(createFieldStep(row.getString(1), isBinary)), isBinary, returnsText, general));
+                                List.of(createFieldStep(row.getString(1), isBinary)), isBinary ? createLabelSearch(row.getString(1)) : SubstringSearch.EMPTY, isBinary, returnsText, general));
                 registry.addSpecialization(format.formatted("->", type, "int4"), (row, general) -> {
                     int index = row.getInt(1);
                     return createPathKernel(
-                            List.of((data, start, end) -> findElement(data, start, end, index)),
+                            List.of((data, start, end) -> findElement(data, start, end, index)), SubstringSearch.EMPTY,
                             isBinary,
                             returnsText,
                             general);
@@ -54,8 +54,7 @@ final class JsonKernels {
                                 : createPathKernel(
                                         row.getArray(1).stream()
                                                 .map(step -> createPathStep((String) step, isBinary))
-                                                .toList(),
-                                        isBinary,
+                                                .toList(), SubstringSearch.EMPTY, isBinary,
                                         returnsText,
                                         general));
             }
@@ -124,7 +123,7 @@ final class JsonKernels {
         };
     }
 
-    private static Kernel createPathKernel(List<Slicer> path, boolean isBinary, boolean returnsText, Kernel general) {
+    private static Kernel createPathKernel(List<Slicer> path, SubstringSearch requiredText, boolean isBinary, boolean returnsText, Kernel general) {
         Slicer[] steps = path.toArray(Slicer[]::new);
         Slicer slicer = (data, start, end) -> {
             // A key of the type json has many spellings with escapes.
@@ -137,7 +136,7 @@ final class JsonKernels {
             }
             return returnsText && slice >= 0 ? convertToText(data, getStart(slice), getEnd(slice)) : slice;
         };
-        return steps.length == 0 ? general : SliceKernels.fromSlicer(slicer, general);
+        return steps.length == 0 ? general : SliceKernels.fromSlicer(slicer, requiredText, general);
     }
 
     private static long convertToText(byte[] data, int start, int end) {
@@ -156,12 +155,14 @@ final class JsonKernels {
                         data[start] == '[' ? findElement(data, start, end, index) : field.findSlice(data, start, end);
     }
 
+private static SubstringSearch createLabelSearch(String key) {return new SubstringSearch(JsonValue.quoteString(key) + ":");}
+
     private static Slicer createFieldStep(String key, boolean isBinary) {
         byte[] quotedKey = JsonValue.quoteString(key).getBytes(StandardCharsets.UTF_8);
         if (!isBinary || key.isEmpty() || !Character.isLetterOrDigit(key.charAt(0))) {
             return (data, start, end) -> findField(data, start, end, quotedKey, isBinary);
         }
-        SubstringSearch label = new SubstringSearch(JsonValue.quoteString(key) + ":");
+        SubstringSearch label = createLabelSearch(key);
         return (data, start, end) -> {
             int index = data[start] == '{' ? label.findFirst(data, start, end) : -1;
             if (index < 0) {

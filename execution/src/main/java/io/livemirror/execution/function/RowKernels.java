@@ -20,6 +20,8 @@ public final class RowKernels {
     /** A function of a shorter byte string is too quick to need a cancellation check. */
     private static final int MIN_CHECKED_LENGTH = 1024;
 
+private static final int MIN_SEARCH_COUNT = 32;
+
     private RowKernels() {}
 
     static Kernel.Factory fromRowFunction(RowFunction function, boolean strict) {
@@ -101,8 +103,13 @@ public final class RowKernels {
             long[] results = new long[rowCount];
             int spanEnd = requiredText.getLength() == 0 ? 0 : findDenseSpanEnd(starts, lengths, rowCount);
             int occurrence = -1;
+int searchCount = 0;
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (spanEnd > 0 && occurrence < starts[rowIndex]) {
+                // If most rows have the text, the search only repeats the function's work.
+if (spanEnd > 0 && occurrence < starts[rowIndex] && ++searchCount > MIN_SEARCH_COUNT + rowIndex / 2) {
+spanEnd = 0;
+}
+if (spanEnd > 0 && occurrence < starts[rowIndex]) {
                     occurrence = requiredText.findFirst(data, starts[rowIndex], spanEnd) & Integer.MAX_VALUE;
                 }
                 if (occurrence >= starts[rowIndex] + lengths[rowIndex]) {

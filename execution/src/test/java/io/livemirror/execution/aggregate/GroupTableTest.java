@@ -24,7 +24,7 @@ class GroupTableTest {
     @ValueSource(strings = {"int8", "text", "numeric"})
     void keysWithEqualHashesStayApart(String typeName) {
         DataType type = TypeNames.resolveType(typeName, List.of());
-        GroupTable table = new GroupTable(List.of(type), 0);
+        GroupTable table = new GroupTable(List.of(type));
         for (int seed = 0; seed < 2; seed++) {
             int[] groupIds = assignKeys(table, type, seed);
             assertThat(Arrays.stream(groupIds).distinct().count()).isEqualTo(KEY_COUNT);

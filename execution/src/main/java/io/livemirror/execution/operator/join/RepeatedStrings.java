@@ -39,7 +39,7 @@ final class RepeatedStrings {
     }
 
     private ColumnVector tryEncode(ColumnVector strings) {
-        StringInterner interner = new StringInterner(0);
+        StringInterner interner = new StringInterner();
         int[] codes = new int[rowCount];
         int[] batchCodes = new int[Batch.TARGET_ROW_COUNT];
         for (int start = 0; start < rowCount; start += batchCodes.length) {
