@@ -6,6 +6,7 @@ import io.livemirror.workload.suite.WebData;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code livemirror queries}. */
 @Command(
@@ -13,6 +14,9 @@ import picocli.CommandLine.Command;
         description =
                 "Times analytic queries over skewed, text-heavy tables on Livemirror and then on DuckDB, with the same rows and cores, and compares their answers. Scale factor 1 is 1.7 million rows.")
 public final class QueriesCommand extends SuiteCommand {
+@Option(names = "--holdout", description = "Runs a second suite, for which the engine has not been tuned.")
+boolean runsHoldoutSuite;
+
     @Override
     SuiteData createData() {
         return new WebData(scaleFactor);
@@ -20,6 +24,6 @@ public final class QueriesCommand extends SuiteCommand {
 
     @Override
     List<SuiteQuery> readQueries() throws IOException {
-        return SuiteQuery.readQueries("main.sql");
+        return SuiteQuery.readQueries(runsHoldoutSuite ? "holdout.sql" : "main.sql");
     }
 }
