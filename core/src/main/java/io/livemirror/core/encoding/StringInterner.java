@@ -19,7 +19,6 @@ public final class StringInterner {
 
     private static final int MAX_PERMUTED_SIZE = 2 * ArrayKernels.INTS.length();
 
-
     private final VectorBuffer entries = new VectorBuffer(DataType.TEXT);
     private BytesVector values = (BytesVector) entries.toVector();
     private Dictionary dictionary = new Dictionary(values, 0);
@@ -31,7 +30,6 @@ public final class StringInterner {
     private @Nullable BytesVector translatedDictionary;
     /** For each entry of {@link #translatedDictionary}, its code plus one, or 0 if it has not been seen. */
     private int[] translatedCodes = {};
-
 
     /** Removes all strings and reuses the arrays, which invalidates the earlier dictionaries and values. */
     public void clear() {
@@ -50,7 +48,11 @@ public final class StringInterner {
     }
 
     public long getRetainedBytes() {
-        return values.data().length + 8L * values.starts().length + 8L * slots.length + 4L * translatedCodes.length + 12L * hashes.length;
+        return values.data().length
+                + 8L * values.starts().length
+                + 8L * slots.length
+                + 4L * translatedCodes.length
+                + 12L * hashes.length;
     }
 
     /** Returns the strings so far. Later strings do not modify the result, which is the same object until then. */
@@ -161,7 +163,6 @@ public final class StringInterner {
         }
         values = target;
     }
-
 
     /** Hashes each entry of an input dictionary at most once, so that a row costs one array lookup. */
     @SuppressWarnings("ReferenceEquality")

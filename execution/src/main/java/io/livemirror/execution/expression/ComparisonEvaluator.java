@@ -1,8 +1,8 @@
 package io.livemirror.execution.expression;
 
-import io.livemirror.core.type.Interval;
 import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
@@ -43,11 +43,14 @@ final class ComparisonEvaluator implements Evaluator {
         boolean[] nulls = RowKernels.mergeNulls(left, right, rowCount);
         long[] results = leftType.kind() == TypeKind.NUMERIC
                 ? compareNumerics(left, right, nulls, rowCount)
-                : leftType.kind() == TypeKind.INTERVAL ? compareIntervals(Vectors.toBytes(left, rowCount), Vectors.toBytes(right, rowCount), nulls, rowCount) : compareKeys(
-                        ValueOrder.toKeyVector(leftType, left, rowCount),
-                        ValueOrder.toKeyVector(rightType, right, rowCount),
-                        nulls,
-                        rowCount);
+                : leftType.kind() == TypeKind.INTERVAL
+                        ? compareIntervals(
+                                Vectors.toBytes(left, rowCount), Vectors.toBytes(right, rowCount), nulls, rowCount)
+                        : compareKeys(
+                                ValueOrder.toKeyVector(leftType, left, rowCount),
+                                ValueOrder.toKeyVector(rightType, right, rowCount),
+                                nulls,
+                                rowCount);
         if (nulls == null || operator.isStrict()) {
             return new LongVector(results, nulls);
         }
@@ -83,14 +86,16 @@ final class ComparisonEvaluator implements Evaluator {
         return results;
     }
 
-private long[] compareIntervals(BytesVector left, BytesVector right, boolean @Nullable [] nulls, int rowCount) {
-long[] orders = new long[rowCount];
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-if (nulls == null || !nulls[rowIndex]) {
-orders[rowIndex] = Interval.fromBytes(left.data(), left.starts()[rowIndex], Interval.BYTES).compareTo(Interval.fromBytes(right.data(), right.starts()[rowIndex], Interval.BYTES));
-}}
-return compareKeys(new LongVector(orders, null), new LongVector(new long[rowCount], null), nulls, rowCount);
-}
+    private long[] compareIntervals(BytesVector left, BytesVector right, boolean @Nullable [] nulls, int rowCount) {
+        long[] orders = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (nulls == null || !nulls[rowIndex]) {
+                orders[rowIndex] = Interval.fromBytes(left.data(), left.starts()[rowIndex], Interval.BYTES)
+                        .compareTo(Interval.fromBytes(right.data(), right.starts()[rowIndex], Interval.BYTES));
+            }
+        }
+        return compareKeys(new LongVector(orders, null), new LongVector(new long[rowCount], null), nulls, rowCount);
+    }
 
     private long[] compareKeys(ColumnVector left, ColumnVector right, boolean @Nullable [] nulls, int rowCount) {
         if (!(left instanceof LongVector leftLongs)) {

@@ -37,11 +37,16 @@ final class JsonKernels {
                 registry.addSpecialization(
                         format.formatted("->", type, "text"),
                         (row, general) -> createPathKernel(
-                                List.of(createFieldStep(row.getString(1), isBinary)), isBinary ? createLabelSearch(row.getString(1)) : SubstringSearch.EMPTY, isBinary, returnsText, general));
+                                List.of(createFieldStep(row.getString(1), isBinary)),
+                                isBinary ? createLabelSearch(row.getString(1)) : SubstringSearch.EMPTY,
+                                isBinary,
+                                returnsText,
+                                general));
                 registry.addSpecialization(format.formatted("->", type, "int4"), (row, general) -> {
                     int index = row.getInt(1);
                     return createPathKernel(
-                            List.of((data, start, end) -> findElement(data, start, end, index)), SubstringSearch.EMPTY,
+                            List.of((data, start, end) -> findElement(data, start, end, index)),
+                            SubstringSearch.EMPTY,
                             isBinary,
                             returnsText,
                             general);
@@ -54,7 +59,9 @@ final class JsonKernels {
                                 : createPathKernel(
                                         row.getArray(1).stream()
                                                 .map(step -> createPathStep((String) step, isBinary))
-                                                .toList(), SubstringSearch.EMPTY, isBinary,
+                                                .toList(),
+                                        SubstringSearch.EMPTY,
+                                        isBinary,
                                         returnsText,
                                         general));
             }
@@ -123,7 +130,8 @@ final class JsonKernels {
         };
     }
 
-    private static Kernel createPathKernel(List<Slicer> path, SubstringSearch requiredText, boolean isBinary, boolean returnsText, Kernel general) {
+    private static Kernel createPathKernel(
+            List<Slicer> path, SubstringSearch requiredText, boolean isBinary, boolean returnsText, Kernel general) {
         Slicer[] steps = path.toArray(Slicer[]::new);
         Slicer slicer = (data, start, end) -> {
             // A key of the type json has many spellings with escapes.
@@ -155,7 +163,9 @@ final class JsonKernels {
                         data[start] == '[' ? findElement(data, start, end, index) : field.findSlice(data, start, end);
     }
 
-private static SubstringSearch createLabelSearch(String key) {return new SubstringSearch(JsonValue.quoteString(key) + ":");}
+    private static SubstringSearch createLabelSearch(String key) {
+        return new SubstringSearch(JsonValue.quoteString(key) + ":");
+    }
 
     private static Slicer createFieldStep(String key, boolean isBinary) {
         byte[] quotedKey = JsonValue.quoteString(key).getBytes(StandardCharsets.UTF_8);

@@ -162,7 +162,8 @@ final class RegexFunctions {
                     return match == null || match.getStart(group) < 0
                             ? SliceKernels.NULL_SLICE
                             : SliceKernels.packSlice(match.getStart(group), match.getEnd(group));
-}, regex.getRequiredText(),
+                },
+                regex.getRequiredText(),
                 general);
     }
 

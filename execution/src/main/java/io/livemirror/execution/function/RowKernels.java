@@ -20,7 +20,7 @@ public final class RowKernels {
     /** A function of a shorter byte string is too quick to need a cancellation check. */
     private static final int MIN_CHECKED_LENGTH = 1024;
 
-private static final int MIN_SEARCH_COUNT = 32;
+    private static final int MIN_SEARCH_COUNT = 32;
 
     private RowKernels() {}
 
@@ -103,13 +103,13 @@ private static final int MIN_SEARCH_COUNT = 32;
             long[] results = new long[rowCount];
             int spanEnd = requiredText.getLength() == 0 ? 0 : findDenseSpanEnd(starts, lengths, rowCount);
             int occurrence = -1;
-int searchCount = 0;
+            int searchCount = 0;
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 // If most rows have the text, the search only repeats the function's work.
-if (spanEnd > 0 && occurrence < starts[rowIndex] && ++searchCount > MIN_SEARCH_COUNT + rowIndex / 2) {
-spanEnd = 0;
-}
-if (spanEnd > 0 && occurrence < starts[rowIndex]) {
+                if (spanEnd > 0 && occurrence < starts[rowIndex] && ++searchCount > MIN_SEARCH_COUNT + rowIndex / 2) {
+                    spanEnd = 0;
+                }
+                if (spanEnd > 0 && occurrence < starts[rowIndex]) {
                     occurrence = requiredText.findFirst(data, starts[rowIndex], spanEnd) & Integer.MAX_VALUE;
                 }
                 if (occurrence >= starts[rowIndex] + lengths[rowIndex]) {

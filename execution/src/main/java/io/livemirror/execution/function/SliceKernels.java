@@ -44,12 +44,14 @@ final class SliceKernels {
     }
 
     /** The results share the input's bytes, unless a row needs {@code general}. */
-    static Kernel fromSlicer(Slicer slicer, Kernel general) {return fromSlicer(slicer, SubstringSearch.EMPTY, general);}
+    static Kernel fromSlicer(Slicer slicer, Kernel general) {
+        return fromSlicer(slicer, SubstringSearch.EMPTY, general);
+    }
 
-/** The result is null for a row without {@code requiredText}. */
-static Kernel fromSlicer(Slicer slicer, SubstringSearch requiredText, Kernel general) {
-        Kernel sliceFinder =
-                RowKernels.fromSliceFunction((data, start, length) -> slicer.findSlice(data, start, start + length), requiredText, NULL_SLICE);
+    /** The result is null for a row without {@code requiredText}. */
+    static Kernel fromSlicer(Slicer slicer, SubstringSearch requiredText, Kernel general) {
+        Kernel sliceFinder = RowKernels.fromSliceFunction(
+                (data, start, length) -> slicer.findSlice(data, start, start + length), requiredText, NULL_SLICE);
         return (arguments, rowCount) -> {
             BytesVector input = Vectors.toBytes(arguments[0], rowCount);
             long[] slices = ((LongVector) sliceFinder.apply(new ColumnVector[] {input}, rowCount)).values();

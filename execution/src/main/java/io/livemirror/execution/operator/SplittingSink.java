@@ -40,7 +40,8 @@ public final class SplittingSink extends StreamingSink {
             if (column instanceof BytesVector bytes) {
                 byteCount += bytes.sumLengths(0, batch.rowCount());
             } else if (column instanceof DictionaryVector codes
-                    && codes.dictionary().data().length > MAX_IGNORED_DICTIONARY_BYTES && !codes.hasSmallDictionary()) {
+                    && codes.dictionary().data().length > MAX_IGNORED_DICTIONARY_BYTES
+                    && !codes.hasSmallDictionary()) {
                 int[] lengths = codes.dictionary().lengths();
                 for (int row = 0; row < batch.rowCount(); row++) {
                     byteCount += lengths[codes.codes()[row]];
