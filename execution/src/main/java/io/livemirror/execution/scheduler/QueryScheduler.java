@@ -17,7 +17,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * many slots as its {@link SlotThrottle} finds idle cores for.
  */
 public final class QueryScheduler implements AutoCloseable {
-    private static final int MIN_SLOT_DIVISOR = 8;
+    /** With fewer slots, short queries time out whenever other work, such as the JIT compiler, fills the cores. */
+    private static final int MIN_FOREGROUND_SLOT_DIVISOR = 2;
+
+    private static final int MIN_BACKGROUND_SLOT_DIVISOR = 4;
     /** Less replay than this needs no idle core. Throttling for it would only make nodes that share a machine yield to each other's scans. */
     private static final double MIN_PROTECTED_REPLAY_CORES = 0.05;
 
@@ -55,8 +58,8 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        foreground = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_SLOT_DIVISOR), this::startThread);
-        background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_SLOT_DIVISOR), this::startThread);
+        foreground = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR), this::startThread);
+        background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_BACKGROUND_SLOT_DIVISOR), this::startThread);
         suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);
         threadStarter.prestartCoreThread();
     }
