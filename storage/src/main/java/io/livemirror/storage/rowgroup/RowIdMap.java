@@ -144,10 +144,35 @@ public final class RowIdMap {
         if (offset >>> IDS_PER_WORD_SHIFT >= wordCount) {
             return -1;
         }
-        long word = readWord(offset >>> IDS_PER_WORD_SHIFT);
+        return findInWord(readWord(offset >>> IDS_PER_WORD_SHIFT), offset);
+    }
+
+    private static int findInWord(long word, long offset) {
         // All ones if the id is absent. A branch here would serialize the cache misses of a batch of lookups.
         int absentMask = (((int) word >>> (int) offset) & 1) - 1;
         return computeRank(word, offset) | absentMask;
+    }
+
+    /** Fills {@code rowIndexes} for the ids from {@code rowIds[position]} until one is absent, and returns their number. */
+    public int findRowIndexes(long[] rowIds, int position, int[] rowIndexes) {
+        long wordIndex = -1;
+        long word = 0;
+        for (int index = 0; index < rowIndexes.length; index++) {
+            long offset = rowIds[position + index] - firstRowId;
+            if (layout == Layout.RANKED_BITMAP && offset >>> IDS_PER_WORD_SHIFT < wordCount) {
+                if (offset >>> IDS_PER_WORD_SHIFT != wordIndex) {
+                    wordIndex = offset >>> IDS_PER_WORD_SHIFT;
+                    word = readWord(wordIndex);
+                }
+                rowIndexes[index] = findInWord(word, offset);
+            } else {
+                rowIndexes[index] = findRowIndex(rowIds[position + index]);
+            }
+            if (rowIndexes[index] < 0) {
+                return index;
+            }
+        }
+        return rowIndexes.length;
     }
 
     /** Returns an address whose load brings what {@link #findRowIndex} needs for {@code rowId} into the processor's cache. */

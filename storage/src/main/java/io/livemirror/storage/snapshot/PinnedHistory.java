@@ -129,13 +129,7 @@ final class PinnedHistory implements TableHistory {
             }
             int limit = Arrays.binarySearch(rowIds, position, rowIds.length, group.getEndRowId());
             int[] rowIndexes = new int[(limit < 0 ? -limit - 1 : limit) - position];
-            int count = 0;
-            for (; count < rowIndexes.length; count++) {
-                rowIndexes[count] = group.getRowIds().findRowIndex(rowIds[position + count]);
-                if (rowIndexes[count] < 0) {
-                    break;
-                }
-            }
+            int count = group.getRowIds().findRowIndexes(rowIds, position, rowIndexes);
             return count == 0 || visitor.visitRows(reader, Arrays.copyOf(rowIndexes, count)) ? count : -1;
         }
     }

@@ -38,7 +38,11 @@ class RowIdMapTest {
             int position = Arrays.binarySearch(rowIds, rowId);
             assertThat(map.findRowIndex(rowId)).isEqualTo(Math.max(-1, position));
             assertThat(map.countRowsBefore(rowId)).isEqualTo(position >= 0 ? position : -position - 1);
+            int[] rowIndexes = new int[2];
+            assertThat(map.findRowIndexes(new long[] {-1, rowIds[0], rowId}, 1, rowIndexes))
+                    .isEqualTo(position >= 0 ? 2 : 1);
             if (position >= 0) {
+                assertThat(rowIndexes).containsExactly(0, position);
                 assertThat(map.getRowId(position)).isEqualTo(rowId);
             }
         }
