@@ -75,7 +75,8 @@ final class BatchInput {
         if (reusedArrays == null) {
             return readPacked(count);
         }
-        return unpackValues(count, reusedArrays.acquireLongs(count));
+        chargeAllocation((long) count * Long.BYTES);
+ return unpackValues(count, reusedArrays.acquireLongs(count));
     }
 
     /** Reads into an array that the next call overwrites, and that can be longer. */

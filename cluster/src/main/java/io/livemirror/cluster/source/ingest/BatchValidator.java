@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.ingest;
 
+import io.livemirror.protocol.change.DecodeArrays;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, off the log thread, that one batch can be replayed. */
 final class BatchValidator implements SchemaResolver {
-    private final Catalog catalog;
+    private static final ThreadLocal<DecodeArrays> DECODE_ARRAYS = ThreadLocal.withInitial(DecodeArrays::new);
+
+ private final Catalog catalog;
     private final List<WrittenTable> tables = new ArrayList<>();
 
     BatchValidator(Catalog catalog) {
@@ -25,7 +28,7 @@ final class BatchValidator implements SchemaResolver {
     }
 
     ValidBatch validateBatch(byte[] encoded, boolean keepsDecoded) {
-        ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(ByteBuffer.wrap(encoded), this);
+        ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(ByteBuffer.wrap(encoded), this, keepsDecoded ? null : DECODE_ARRAYS.get());
         int[] changeCounts = new int[batch.header().getTransactionCount()];
         for (TableChanges table : batch.tables()) {
             for (int transactionIndex : table.transactionIndexes()) {
