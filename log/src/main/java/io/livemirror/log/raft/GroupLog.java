@@ -30,6 +30,10 @@ public final class GroupLog {
     private long membershipIndex;
     private long durableIndex;
     private long evictedIndex;
+
+ /** Whether the disk had an entry before the latest snapshot, which then replaces it atomically. */
+ private boolean hadDurableEntry;
+
     private long promiseRecordNumber;
 
     /** Negative, and never repeated: it stands in for the position of an entry until that write of it is durable. */
@@ -100,7 +104,7 @@ public final class GroupLog {
 
     /** Returns whether an entry, or a snapshot of some, is synced on this node. */
     public boolean hasDurableEntry() {
-        return durableIndex > 0 && arePromisesDurable();
+        return durableIndex > 0 && (hadDurableEntry || arePromisesDurable());
     }
 
     long getTerm() {
@@ -231,7 +235,7 @@ public final class GroupLog {
     }
 
     /** Replaces the whole log. */
-    void install(Snapshot newSnapshot) {
+    void install(Snapshot newSnapshot) { hadDurableEntry = hasDurableEntry();
         snapshot = newSnapshot;
         blank = false;
         firstOrderedIndex = 0;

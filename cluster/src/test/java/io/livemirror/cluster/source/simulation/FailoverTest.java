@@ -274,16 +274,13 @@ class FailoverTest {
 
     @Test
     void diskCanBeLostAsSoonAsANewSourceIsReady() {
-        // At a higher rate, the slow member would get a new snapshot before it has synced the previous one.
-        sender.stop();
-        cluster.sendIntervalNanos = 100 * Scheduler.MILLISECOND;
+        
         logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
         SimulatedSender created = cluster.addSender();
         cluster.moveSource(created.sourceId, List.of(1, 2, 3));
         cluster.waitUntil("all nodes are ready", () -> created.savedSequence > 0 && cluster.isRecovered());
         cluster.nodes.forEach(SimulatedNode::cutPower);
         logFollower.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
-        sender.reconnect();
         servingFollower.wipeDisk();
         cluster.nodes.forEach(SimulatedNode::start);
         cluster.checkConvergence();
