@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryCosts {
     private static final int SLOT_COUNT = 4096;
     private static final long ESTIMATED_NANOS_PER_ROW = 2;
- private static final long MAX_SMALL_ROW_COUNT = 1_000_000;
+    private static final long MAX_SMALL_ROW_COUNT = 1_000_000;
 
     /** Indexed by the plan's identity hash, so that no plan stays reachable. A collision only misjudges one run. */
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
@@ -20,17 +20,21 @@ final class QueryCosts {
     private record Entry(int planHash, long lastNanos, long previousNanos, long lowestNanos) {}
 
     /**
- * Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the row counts. A
- * plan that reads few rows keeps its lowest cost. Its slow runs are due to a cold or busy node, and would put it in a queue
- * of scans, where it could not correct the prediction.
- */
- long predictCostNanos(PlanNode plan, IntToLongFunction estimatedRowCounts) {
- Entry entry = findEntry(plan);
- long rowCount = countScannedRows(plan, estimatedRowCounts);
- if (entry == null) { return rowCount * ESTIMATED_NANOS_PER_ROW; }
- return rowCount <= MAX_SMALL_ROW_COUNT ? entry.lowestNanos : Math.min(entry.lastNanos, entry.previousNanos); }
+     * Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the row counts. A
+     * plan that reads few rows keeps its lowest cost. Its slow runs are due to a cold or busy node, and would put it in a queue
+     * of scans, where it could not correct the prediction.
+     */
+    long predictCostNanos(PlanNode plan, IntToLongFunction estimatedRowCounts) {
+        Entry entry = findEntry(plan);
+        long rowCount = countScannedRows(plan, estimatedRowCounts);
+        if (entry == null) {
+            return rowCount * ESTIMATED_NANOS_PER_ROW;
+        }
+        return rowCount <= MAX_SMALL_ROW_COUNT ? entry.lowestNanos : Math.min(entry.lastNanos, entry.previousNanos);
+    }
 
- private static long countScannedRows(PlanNode plan, IntToLongFunction estimatedRowCounts) { AtomicLong rowCount = new AtomicLong();
+    private static long countScannedRows(PlanNode plan, IntToLongFunction estimatedRowCounts) {
+        AtomicLong rowCount = new AtomicLong();
         PlanNodes.visitNodes(plan, node -> {
             if (node instanceof PlanNode.TableScan scan && !TableScans.isKeyLookup(scan)) {
                 rowCount.addAndGet(estimatedRowCounts.applyAsLong(scan.table().id()));
@@ -44,7 +48,10 @@ final class QueryCosts {
         int planHash = System.identityHashCode(plan);
         entries.set(
                 planHash & (SLOT_COUNT - 1),
-                previous == null ? new Entry(planHash, costNanos, costNanos, costNanos) : new Entry(planHash, costNanos, previous.lastNanos, Math.min(costNanos, previous.lowestNanos)));
+                previous == null
+                        ? new Entry(planHash, costNanos, costNanos, costNanos)
+                        : new Entry(
+                                planHash, costNanos, previous.lastNanos, Math.min(costNanos, previous.lowestNanos)));
     }
 
     private @Nullable Entry findEntry(PlanNode plan) {

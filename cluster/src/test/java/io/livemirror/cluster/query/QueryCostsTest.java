@@ -1,15 +1,17 @@
 package io.livemirror.cluster.query;
 
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 class QueryCostsTest {
- @Test
- void slowRunsRaiseOnlyTheCostOfAPlanThatReadsManyRows() {
- QueryCosts costs = new QueryCosts();
- LongStream.of(2, 300, 200).forEach(costNanos -> costs.recordCost(QueryTestBase.ALL_ROWS, costNanos));
- assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, _ -> 10_000)).isEqualTo(2);
- assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, _ -> 10_000_000)).isEqualTo(200);
- }
+    @Test
+    void slowRunsRaiseOnlyTheCostOfAPlanThatReadsManyRows() {
+        QueryCosts costs = new QueryCosts();
+        LongStream.of(2, 300, 200).forEach(costNanos -> costs.recordCost(QueryTestBase.ALL_ROWS, costNanos));
+        assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, _ -> 10_000)).isEqualTo(2);
+        assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, _ -> 10_000_000))
+                .isEqualTo(200);
+    }
 }

@@ -31,8 +31,8 @@ public final class GroupLog {
     private long durableIndex;
     private long evictedIndex;
 
- /** Whether the disk had an entry before the latest snapshot, which then replaces it atomically. */
- private boolean hadDurableEntry;
+    /** Whether the disk had an entry before the latest snapshot, which then replaces it atomically. */
+    private boolean hadDurableEntry;
 
     private long promiseRecordNumber;
 
@@ -235,7 +235,8 @@ public final class GroupLog {
     }
 
     /** Replaces the whole log. */
-    void install(Snapshot newSnapshot) { hadDurableEntry = hasDurableEntry();
+    void install(Snapshot newSnapshot) {
+        hadDurableEntry = hasDurableEntry();
         snapshot = newSnapshot;
         blank = false;
         firstOrderedIndex = 0;

@@ -76,7 +76,7 @@ final class BatchInput {
             return readPacked(count);
         }
         chargeAllocation((long) count * Long.BYTES);
- return unpackValues(count, reusedArrays.acquireLongs(count));
+        return unpackValues(count, reusedArrays.acquireLongs(count));
     }
 
     /** Reads into an array that the next call overwrites, and that can be longer. */

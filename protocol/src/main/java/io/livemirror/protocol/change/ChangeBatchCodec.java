@@ -64,12 +64,17 @@ public final class ChangeBatchCodec {
 
     /** Decodes an untrusted batch, and throws a {@code LivemirrorException} unless it can be replayed. */
     public static ChangeBatch decodeAndValidate(ByteBuffer encoded, SchemaResolver schemas) {
-        return decodeAndValidate(encoded, schemas, null); }
+        return decodeAndValidate(encoded, schemas, null);
+    }
 
- /** Decodes into {@code arrays}, unless that is null. */
- public static ChangeBatch decodeAndValidate(ByteBuffer encoded, SchemaResolver schemas, @Nullable DecodeArrays arrays) {
- if (arrays != null) { arrays.releaseAll(); }
- return readBatch(new BatchInput(encoded, arrays), schemas, true); }
+    /** Decodes into {@code arrays}, unless that is null. */
+    public static ChangeBatch decodeAndValidate(
+            ByteBuffer encoded, SchemaResolver schemas, @Nullable DecodeArrays arrays) {
+        if (arrays != null) {
+            arrays.releaseAll();
+        }
+        return readBatch(new BatchInput(encoded, arrays), schemas, true);
+    }
 
     static void writeHeader(BatchHeader header, int decodedBytes, BatchOutput output) {
         output.writeUnsigned(FORMAT_VERSION);

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.protocol.change.DecodeArrays;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -8,6 +7,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.protocol.change.DecodeArrays;
 import io.livemirror.protocol.change.SchemaResolver;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.protocol.change.WrittenTable;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchValidator implements SchemaResolver {
     private static final ThreadLocal<DecodeArrays> DECODE_ARRAYS = ThreadLocal.withInitial(DecodeArrays::new);
 
- private final Catalog catalog;
+    private final Catalog catalog;
     private final List<WrittenTable> tables = new ArrayList<>();
 
     BatchValidator(Catalog catalog) {
@@ -28,7 +28,8 @@ final class BatchValidator implements SchemaResolver {
     }
 
     ValidBatch validateBatch(byte[] encoded, boolean keepsDecoded) {
-        ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(ByteBuffer.wrap(encoded), this, keepsDecoded ? null : DECODE_ARRAYS.get());
+        ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(
+                ByteBuffer.wrap(encoded), this, keepsDecoded ? null : DECODE_ARRAYS.get());
         int[] changeCounts = new int[batch.header().getTransactionCount()];
         for (TableChanges table : batch.tables()) {
             for (int transactionIndex : table.transactionIndexes()) {

@@ -64,8 +64,9 @@ final class IncomingBatch {
         } catch (LivemirrorException e) {
             error = e;
         } catch (RuntimeException e) {
- // No batch may stop the thread that validates it, and with it the node.
- error = new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "malformed change batch: " + e, e); }
+            // No batch may stop the thread that validates it, and with it the node.
+            error = new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "malformed change batch: " + e, e);
+        }
     }
 
     boolean hasUnknownTable() {

@@ -115,7 +115,7 @@ public final class ReplaySession {
         updateUploader(control);
         long prefetchedIndex = prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex);
         submitEntries(Math.min(prefetchedIndex, committed.getBoundaryIndex()));
-        if (clock.getMicros() >= nextTickMicros) {
+        if (clock.getMicros() >= nextTickMicros && !replayer.hasPendingTick()) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
             replayer.tick(horizonMicros, schedule.isDue(horizonMicros) && uploadTerm > 0);
         }

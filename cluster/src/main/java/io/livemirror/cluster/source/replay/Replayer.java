@@ -40,6 +40,7 @@ final class Replayer implements StoreListener {
     private final AtomicBoolean runScheduled = new AtomicBoolean();
     private @Nullable SourceStore store;
     private volatile boolean isLive;
+    private volatile boolean hasPendingTick;
     private boolean closed;
     private long appliedIndex;
     private SourceState appliedState = SourceState.INITIAL;
@@ -116,8 +117,15 @@ final class Replayer implements StoreListener {
         execute(_ -> queuedWork.add(work));
     }
 
+    /** A replica that gets little CPU would otherwise spend its turns on a growing queue of ticks. */
+    boolean hasPendingTick() {
+        return hasPendingTick;
+    }
+
     void tick(long horizonMicros, boolean startsCheckpoint) {
+        hasPendingTick = true;
         execute(openStore -> {
+            hasPendingTick = false;
             openStore.advanceHorizon(horizonMicros);
             checkpointDue = startsCheckpoint;
         });

@@ -274,7 +274,7 @@ class FailoverTest {
 
     @Test
     void diskCanBeLostAsSoonAsANewSourceIsReady() {
-        
+
         logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
         SimulatedSender created = cluster.addSender();
         cluster.moveSource(created.sourceId, List.of(1, 2, 3));

@@ -68,8 +68,6 @@ class LeaderChoiceTest {
         cluster.getNode(2).kill();
         cluster.getNode(2).maximumReplayNanos = 200 * Scheduler.MILLISECOND;
         cluster.getNode(2).start();
-        scheduler.runFor(Scheduler.SECOND);
-        cluster.getNode(2).maximumReplayNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
         cluster.waitUntil("the restarted node is ready", cluster.getNode(2)::isReady);
         scheduler.runFor(2 * Scheduler.SECOND);
 
