@@ -46,6 +46,24 @@ final class QuerySchedulerTest {
     }
 
     @Test
+    void deferredCancellationLetsShortWorkFinishAndStopsLongWork() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask task = scheduler.createTask(false);
+            AtomicLong yieldCount = new AtomicLong();
+            Runnable work = () -> {
+                task.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "cancelled by the test"));
+                while (true) {
+                    task.yieldSlot();
+                    yieldCount.incrementAndGet();
+                }
+            };
+            assertThatThrownBy(CompletableFuture.runAsync(() -> task.runDeferringCancellation(work), task::start)::join)
+                    .hasMessageContaining("cancelled by the test");
+            assertThat(yieldCount).hasPositiveValue();
+        }
+    }
+
+    @Test
     void processesEachItemOnceWithinTheSlotsAndExtraSlots() {
         AtomicInteger runningCount = new AtomicInteger();
         AtomicInteger peakCount = new AtomicInteger();
