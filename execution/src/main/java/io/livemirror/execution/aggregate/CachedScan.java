@@ -37,7 +37,12 @@ final class CachedScan implements MorselSource {
     private final List<Morsel> morsels = new ArrayList<>();
     private volatile long lastRetentionNanos = System.nanoTime();
 
-    private record Morsel(PinnedSource source, TableHistory history, long sourceMinRowId, CachedPartial partial) {
+    private record Morsel(
+            PinnedSource source,
+            TableHistory history,
+            long sourceMinRowId,
+            DeletedRowIds deletedRowIds,
+            CachedPartial partial) {
         void requestRetention(CachedPartial owner) {
             owner.requestRetention(history, source.pin().getTimestamp());
         }
@@ -62,12 +67,17 @@ final class CachedScan implements MorselSource {
 
         List<CachedPartial> partials = query.listPartials(source.id(), history);
         long minRowId = Long.MAX_VALUE;
+        long endRowId = 0;
         for (CachedPartial partial : partials) {
             Content content = partial.content;
-            minRowId = content == null ? minRowId : Math.min(minRowId, content.minRowId());
+            if (content != null) {
+                minRowId = Math.min(minRowId, content.minRowId());
+                endRowId = Math.max(endRowId, content.endRowId());
+            }
         }
+        DeletedRowIds deletedRowIds = new DeletedRowIds(endRowId);
         for (CachedPartial partial : partials) {
-            morsels.add(new Morsel(source, history, minRowId, partial));
+            morsels.add(new Morsel(source, history, minRowId, deletedRowIds, partial));
         }
     }
 
@@ -150,7 +160,9 @@ final class CachedScan implements MorselSource {
                 }
             });
             for (CachedPartial part : parts) {
-                readMorsel(new Morsel(morsel.source, morsel.history, morsel.sourceMinRowId, part), morselSink);
+                readMorsel(
+                        new Morsel(morsel.source, morsel.history, morsel.sourceMinRowId, morsel.deletedRowIds, part),
+                        morselSink);
             }
             if (!wasLocked && morselSink != null) {
                 layout.writeStates(scanRange(morsel, morsel.partial).aggregator(), morselSink);
@@ -167,7 +179,7 @@ final class CachedScan implements MorselSource {
                 return;
             }
             PartialUpdater.Update update = updater.startUpdate(morsel.source, morsel.history, partial, partial.content);
-            PartialUpdater.Failure failure = update.correctRows(morsel.sourceMinRowId);
+            PartialUpdater.Failure failure = update.correctRows(morsel.sourceMinRowId, morsel.deletedRowIds);
             if (failure == null) {
 
                 countRowGroups("Row groups cached", morsel, partial);

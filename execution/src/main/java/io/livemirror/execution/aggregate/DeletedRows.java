@@ -13,10 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param pruned are below the first row that the partial has counted, so that usually only their number matters
  */
 record DeletedRows(Part pruned, Part unpruned) {
-    /** Most deleted rows are recent, and a bitmap of this many bits per row orders those faster than a sort. */
-    private static final int RECENT_IDS_PER_ROW = 256;
-
-    private static final int MAX_LISTED_ROW_COUNT = 1 << 20;
 
     /** The deletions in ({@code afterTimestamp}, {@code throughTimestamp}] of a range of ids, divided at {@code boundary}. */
     record Request(long afterTimestamp, long throughTimestamp, long firstRowId, long boundary, long endRowId) {}
@@ -52,70 +48,23 @@ record DeletedRows(Part pruned, Part unpruned) {
                 (ranges, sink) -> rows.tryScanDeletedRows(selections, Math.min(minRowId, firstRowId), ranges, sink));
     }
 
-    /** Reads the rows from their row groups, unless they exceed {@code maxRowCount}. Returns null like {@link #findShared}. */
-    static @Nullable DeletedRows findUnshared(ListedRowScanner rows, Request request, long maxRowCount) {
-        RowIdCollector pruned = new RowIdCollector(maxRowCount);
-        RowIdCollector unpruned = new RowIdCollector(maxRowCount);
-        boolean isKept = request.afterTimestamp == request.throughTimestamp
-                || rows.history().tryVisitDeletions(request.afterTimestamp, request.throughTimestamp, (_, rowId) -> {
-                    if (rowId >= request.boundary) {
-                        unpruned.addIfBelow(rowId, request.endRowId);
-                    } else if (rowId >= request.firstRowId) {
-                        pruned.addIfBelow(rowId, request.boundary);
-                    }
-                });
-        return isKept
-                ? new DeletedRows(
-                        pruned.createPart(rows, request.boundary), unpruned.createPart(rows, request.endRowId))
-                : null;
+    /** Reads the rows from their row groups. Returns null like {@link #findShared}. */
+    static @Nullable DeletedRows findUnshared(ListedRowScanner rows, Request request, DeletedRowIds deletedRowIds) {
+        DeletedRowIds.Interval interval = deletedRowIds.findInterval(
+                rows.history(), request.afterTimestamp, request.throughTimestamp, request.endRowId);
+        return interval == null
+                ? null
+                : new DeletedRows(
+                        slicePart(rows, interval, request.firstRowId, request.boundary),
+                        slicePart(rows, interval, request.boundary, request.endRowId));
     }
 
-    /** Keeps row ids up to a limit, and counts the rest. */
-    private static final class RowIdCollector {
-        private final int maxCount;
-        private long[] rowIds = new long[64];
-        private long count;
-
-        RowIdCollector(long maxRowCount) {
-            maxCount = Math.clamp(maxRowCount, 0, MAX_LISTED_ROW_COUNT);
-        }
-
-        /** Has no branch on the comparison, which would often be mispredicted. */
-        void addIfBelow(long rowId, long endRowId) {
-            int index = (int) Math.min(count, maxCount);
-            if (index == rowIds.length) {
-                rowIds = Arrays.copyOf(rowIds, 4 * index);
-            }
-            rowIds[index] = rowId;
-            count += (rowId - endRowId) >>> 63;
-        }
-
-        Part createPart(ListedRowScanner rows, long endRowId) {
-            return new Part(
-                    count, (ranges, sink) -> count <= maxCount && rows.tryScanRows(sortRowIds(endRowId), ranges, sink));
-        }
-
-        private long[] sortRowIds(long endRowId) {
-            long[] sorted = new long[(int) count];
-            long firstRecentRowId = Math.max(0, endRowId - RECENT_IDS_PER_ROW * count);
-            long[] words = new long[(int) Math.ceilDiv(endRowId - firstRecentRowId, Long.SIZE)];
-            int sortedCount = 0;
-            for (int index = 0; index < sorted.length; index++) {
-                long offset = rowIds[index] - firstRecentRowId;
-                if (offset < 0) {
-                    sorted[sortedCount++] = rowIds[index];
-                } else {
-                    words[(int) (offset >>> 6)] |= 1L << offset;
-                }
-            }
-            Arrays.sort(sorted, 0, sortedCount);
-            for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-                for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-                    sorted[sortedCount++] =
-                            firstRecentRowId + (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
-                }
-            }
-            return sorted;
-        }
+    private static Part slicePart(
+            ListedRowScanner rows, DeletedRowIds.Interval interval, long firstRowId, long endRowId) {
+        int from = interval.countRowsBefore(firstRowId);
+        int to = interval.countRowsBefore(endRowId);
+        return new Part(
+                to - from,
+                (ranges, sink) -> rows.tryScanRows(Arrays.copyOfRange(interval.rowIds(), from, to), ranges, sink));
     }
 }

@@ -118,11 +118,12 @@ final class PartialUpdater {
 
         /** Returns null on success. {@code sourceMinRowId} is a hint of the first row that the source's partials need. */
         @Nullable
-        Failure correctRows(long sourceMinRowId) {
+        Failure correctRows(long sourceMinRowId, DeletedRowIds deletedRowIds) {
             Remover remover = new Remover(aggregator);
             try {
-                boolean isCorrected =
-                        tryApplyDeletions(sourceMinRowId, remover) && remover.isExact && tryMoveTimeRange(remover);
+                boolean isCorrected = tryApplyDeletions(sourceMinRowId, deletedRowIds, remover)
+                        && remover.isExact
+                        && tryMoveTimeRange(remover);
                 return !remover.isExact ? Failure.INEXACT : isCorrected ? null : classifyFailure();
             } catch (LivemirrorException e) {
                 // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
@@ -137,7 +138,7 @@ final class PartialUpdater {
             return timestamp < previous.timestamp() && !isModified ? Failure.OLD_SNAPSHOT : Failure.UNAVAILABLE;
         }
 
-        private boolean tryApplyDeletions(long sourceMinRowId, Remover remover) {
+        private boolean tryApplyDeletions(long sourceMinRowId, DeletedRowIds deletedRowIds, Remover remover) {
             long after = Math.min(timestamp, previous.timestamp());
             long through = Math.max(timestamp, previous.timestamp());
             boolean isEarlier = timestamp < previous.timestamp();
@@ -151,7 +152,7 @@ final class PartialUpdater {
                     new DeletedRows.Request(after, through, firstRowId, boundary, previous.endRowId());
             DeletedRows deleted = query.sharesDeletedRows(history)
                     ? DeletedRows.findShared(rows, request, query.getDeletedRows(), sourceMinRowId)
-                    : DeletedRows.findUnshared(rows, request, maxRowCount);
+                    : DeletedRows.findUnshared(rows, request, deletedRowIds);
             if (deleted == null) {
                 // Rows only disappear from the range, so an equal count means that none has.
                 return !isEarlier && countVisibleRows(history.listSpans(firstRowId, commonEndRowId)) == visibleRowCount;

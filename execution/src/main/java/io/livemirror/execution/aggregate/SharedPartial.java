@@ -164,7 +164,8 @@ final class SharedPartial {
                         ? previous
                         : Content.createEmpty(
                                 aggregator, input.source.pin().getTimestamp(), rows.firstRowId, aggregate.timeRange()));
-        if (previous != null && update.correctRows(previous.minRowId()) != null) {
+        if (previous != null
+                && update.correctRows(previous.minRowId(), new DeletedRowIds(previous.endRowId())) != null) {
             return false;
         }
         context.addCounter(

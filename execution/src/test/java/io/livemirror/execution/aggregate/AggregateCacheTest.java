@@ -50,7 +50,14 @@ class AggregateCacheTest {
 
     /** Rows change, row groups are rewritten, and both the snapshot and the time bounds move in either direction. */
     @ParameterizedTest
-    @CsvSource({"1, 1000, 100000", "2, 150000, 1000", "3, 150000, 100000", "4, 450000, 1000", "5, 450000, 1000"})
+    @CsvSource({
+        "1, 1000, 100000",
+        "2, 150000, 1000",
+        "3, 150000, 100000",
+        "4, 450000, 1000",
+        "6, 150000, 4194304",
+        "5, 450000, 1000"
+    })
     void cachedAnswerEqualsScan(int seed, long timeStep, int minPartialRowCount) {
         AtomicLong nowNanos = new AtomicLong();
         AggregateCache cache = new AggregateCache(1 << 28, createClock(nowNanos), minPartialRowCount);
@@ -89,7 +96,13 @@ class AggregateCacheTest {
                 if (query != null && random.nextInt(5) == 0) {
                     new CacheRefresh(aggregate, query, sources).refreshSource(sources.getFirst(), context);
                 } else if (query != null) {
-                    assertThat(formatRows(Aggregations.tryRunCached(node, aggregate, query, sources, context), node))
+                    boolean isShared = query.findSharedPartial() != null;
+                    MorselSource cached = Aggregations.tryRunCached(node, aggregate, query, sources, context);
+                    // Only a shared partial may leave a run to the ordinary scan.
+                    if (isShared && cached == null) {
+                        continue;
+                    }
+                    assertThat(formatRows(cached, node))
                             .as("step %d of %s", step, node)
                             .isEqualTo(scanRows(node, sources));
                 }

@@ -45,6 +45,26 @@ class StoredAggregateCacheTest {
         }
     }
 
+    /** The shared values overflow their third of the memory, so the partials then read the row groups. */
+    @Test
+    void severalPartialsAreCorrectedWithoutSharedValues(@TempDir Path directory) throws IOException {
+        try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {
+            AggregateCache cache = new AggregateCache(1_200_000, parcels, 2 * ROW_COUNT);
+            parcels.loadRows(5 * ROW_COUNT);
+            for (int run = 0; run < 40; run++) {
+                parcels.updateRows(100_000, 1000);
+                Aggregate node = parcels.createDashboard("count", 1, 1_000_000);
+                assertThat(checkAnswer(parcels, cache, node, parcels.nowMicros, directory) > 0)
+                        .isEqualTo(run == 0);
+            }
+            Aggregate node = parcels.createDashboard("count", 1, 1_000_000);
+            assertThat(cache.findQuery(ScanAggregate.tryCreate(node, EvaluationContext.UTC))
+                            .getDeletedRows()
+                            .hasRoom())
+                    .isFalse();
+        }
+    }
+
     @Test
     void movingBoundPassesSeveralIndexesWithoutAScan(@TempDir Path directory) throws IOException {
         try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {

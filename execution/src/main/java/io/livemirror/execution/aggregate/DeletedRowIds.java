@@ -1,0 +1,92 @@
+package io.livemirror.execution.aggregate;
+
+import io.livemirror.storage.TableHistory;
+import io.livemirror.storage.memory.PairArray;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and sorts the deleted row ids of one source once for all partials of one run of a query. Thread-safe. */
+final class DeletedRowIds {
+    /** Most deleted rows are recent, and a bitmap of this many bits per row orders those faster than a sort. */
+    private static final int RECENT_IDS_PER_ROW = 128;
+
+    private static final int MAX_ROW_COUNT = 1 << 20;
+
+    private final long expectedEndRowId;
+    private final List<Interval> intervals = new ArrayList<>(1);
+    private long[] rowIds = {};
+    private int count;
+
+    /** The first {@code count} of {@code rowIds} are the ascending ids below {@code endRowId} that were deleted in it. */
+    record Interval(long afterTimestamp, long throughTimestamp, long endRowId, long[] rowIds, int count) {
+        int countRowsBefore(long rowId) {
+            int index = Arrays.binarySearch(rowIds, 0, count, rowId);
+            return index < 0 ? -index - 1 : index;
+        }
+    }
+
+    /** The partials are expected to need the ids below {@code expectedEndRowId}. */
+    DeletedRowIds(long expectedEndRowId) {
+        this.expectedEndRowId = expectedEndRowId;
+    }
+
+    /** Returns at least the ids below {@code minEndRowId}, or null if they are too many or no longer kept. */
+    synchronized @Nullable Interval findInterval(
+            TableHistory history, long afterTimestamp, long throughTimestamp, long minEndRowId) {
+        for (Interval known : intervals) {
+            if (known.afterTimestamp == afterTimestamp
+                    && known.throughTimestamp == throughTimestamp
+                    && known.endRowId >= minEndRowId) {
+                return known;
+            }
+        }
+        long endRowId = Math.max(minEndRowId, expectedEndRowId);
+        rowIds = new long[256];
+        count = 0;
+        boolean isKept = afterTimestamp == throughTimestamp
+                || history.tryVisitDeletions(
+                        afterTimestamp, throughTimestamp, (_, rowId) -> addIfBelow(rowId, endRowId));
+        if (!isKept || count == MAX_ROW_COUNT - 1) {
+            return null;
+        }
+        sortRowIds(endRowId);
+        intervals.add(new Interval(afterTimestamp, throughTimestamp, endRowId, rowIds, count));
+        return intervals.getLast();
+    }
+
+    /** Has no branch on the comparison, which would often be mispredicted. */
+    private void addIfBelow(long rowId, long endRowId) {
+        if (count == rowIds.length) {
+            rowIds = Arrays.copyOf(rowIds, 2 * count);
+        }
+        rowIds[count] = rowId;
+        count = Math.min(MAX_ROW_COUNT - 1, count + (int) ((rowId - endRowId) >>> 63));
+    }
+
+    private void sortRowIds(long endRowId) {
+        long firstRecentRowId = Math.max(0, endRowId - (long) RECENT_IDS_PER_ROW * count);
+        long[] words = new long[(int) Math.ceilDiv(endRowId - firstRecentRowId, Long.SIZE)];
+        PairArray olderRowIds = new PairArray(count / 8);
+        for (int index = 0; index < count; index++) {
+            long offset = rowIds[index] - firstRecentRowId;
+            if (offset < 0) {
+                olderRowIds.addPair(rowIds[index], 0);
+            } else {
+                words[(int) (offset >>> 6)] |= 1L << offset;
+            }
+        }
+        olderRowIds.sortByKey();
+        int sortedCount = 0;
+        for (; sortedCount < olderRowIds.getSize(); sortedCount++) {
+            rowIds[sortedCount] = olderRowIds.getKey(sortedCount);
+        }
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+                rowIds[sortedCount++] =
+                        firstRecentRowId + (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+            }
+        }
+    }
+}
