@@ -52,7 +52,7 @@ final class AggregateCache {
     private static final int MAX_UNSHARED_GROUP_COUNT = 1 << 13;
 
     private static final int MAX_UNSHARED_BYTES = 512 << 10;
-    private static final long SHARING_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long SHARING_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final int minPartialRowCount;
     private final DeletedRowCache deletedRows;
@@ -104,7 +104,7 @@ final class AggregateCache {
             query.lastUseNanos = nowNanos;
         }
         queriesByLastUse.addLast(query);
-        return isRepeated && !query.isClosed() ? query : null;
+        return isRepeated && query.isUsable() ? query : null;
     }
 
     private static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current) {
@@ -183,6 +183,7 @@ final class AggregateCache {
         private long standbyNanos;
         private long byteCount;
         private boolean isClosed;
+        private boolean needsSharing;
         private @Nullable SharedPartial sharedPartial;
         private long nextSharingNanos = clock.getMonotonicNanos();
 
@@ -227,10 +228,24 @@ final class AggregateCache {
                     && !isClosed
                     && clock.getMonotonicNanos() - nextSharingNanos >= 0) {
                 sharedPartial = new SharedPartial(this, shape);
-                partialsBySource.values().forEach(source -> source.partials.forEach(this::dropPartial));
-                partialsBySource.clear();
+                dropSourcePartials();
             }
             return sharedPartial != null;
+        }
+
+        private void dropSourcePartials() {
+            partialsBySource.values().forEach(source -> source.partials.forEach(this::dropPartial));
+            partialsBySource.clear();
+        }
+
+        /** States that partials per source are too large, so that the query is scanned until it may share one again. */
+        synchronized void suspendCaching() {
+            needsSharing = true;
+            dropSourcePartials();
+        }
+
+        private synchronized boolean isUsable() {
+            return !isClosed && (!needsSharing || clock.getMonotonicNanos() - nextSharingNanos >= 0);
         }
 
         synchronized void stopSharing() {

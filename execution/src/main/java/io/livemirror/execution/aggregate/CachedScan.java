@@ -130,7 +130,7 @@ final class CachedScan implements MorselSource {
                 return aggregator;
             }
             if (!isShared) {
-                query.close();
+                query.suspendCaching();
             }
             if (sink != null) {
                 layout.writeStates(aggregator, sink);

@@ -153,6 +153,27 @@ class AggregateCacheTest {
     }
 
     @Test
+    void queryWithManyGroupsReturnsToTheCacheAfterFailedCorrections() {
+        AtomicLong nowNanos = new AtomicLong();
+        AggregateCache cache = new AggregateCache(1 << 28, createClock(nowNanos));
+        ModelTable table = new ModelTable(9);
+        List<PinnedSource> sources = List.of(table.pinSource(1, table.commitChanges(20_000, 0)));
+        Aggregate node = createAggregate(null, List.of(ModelTable.ID.index()), CALLS.subList(0, 1));
+        ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        cache.findQuery(aggregate);
+        AggregateCache.Query query = cache.findQuery(aggregate);
+        query.stopSharing();
+        assertThat(formatRows(Aggregations.tryRunCached(node, aggregate, query, sources, context), node))
+                .isEqualTo(scanRows(node, sources));
+        assertThat(cache.findQuery(aggregate)).isNull();
+
+        nowNanos.addAndGet(11_000_000_000L);
+        Aggregations.tryRunCached(node, aggregate, cache.findQuery(aggregate), sources, context);
+        assertThat(query.findSharedPartial()).isNotNull();
+    }
+
+    @Test
     void refreshReadsOnlyChangedRows() {
         ModelTable table = new ModelTable(4);
         Aggregate node = createAggregate(null, List.of(2), CALLS.subList(0, 2));
