@@ -14,6 +14,7 @@ For a 16-byte key that is an estimated 60 ns on this machine, where even `sum[gr
 ## Steps
 
 Time relative to DuckDB, by geometric mean. Each row includes those above it, and single runs differ by about 10%.
+The steps reuse one early measurement of DuckDB per machine. It was about 15% slower than in the final runs, which give 0.86 and 0.89.
 
 | Step | All queries | Worst | Examples, in ms |
 | --- | --- | --- | --- |

@@ -176,7 +176,8 @@ final class HashAggregation implements BlockingOperator {
                 reservation.resize(computeReservedBytes(aggregator), PURPOSE);
             });
             aggregator.writeOutput(writesStates, output::accept);
-            if (aggregator.getRetainedBytes() > Math.min(MAX_REUSED_TABLE_BYTES, reservation.getLimitBytes() / 8 / context.getParallelism())) {
+            if (aggregator.getRetainedBytes()
+                    > Math.min(MAX_REUSED_TABLE_BYTES, reservation.getLimitBytes() / 8 / context.getParallelism())) {
                 aggregator = new Aggregator(layout);
             } else {
                 aggregator.clear();
