@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BufferPool {
     /** The index takes up to this share from the other regions, and they take nothing from it below that. */
-    private static final double INDEX_SHARE = 0.6;
+    private static final double INDEX_SHARE = 0.75;
+
+    /** Beyond this share, the index takes only the pages that lookups need. */
+    private static final double PRELOAD_SHARE = 0.5;
 
     private static final double TRANSIENT_SHARE = 0.2;
     private static final long MAX_TRANSIENT_BYTES = 64 << 20;
@@ -111,6 +114,10 @@ public final class BufferPool {
         return getState(region).isEvicting;
     }
 
+    public boolean mayPreloadIndex() {
+        return !isEvicting(Region.INDEX) && getUsedBytes(Region.INDEX) < PRELOAD_SHARE * getCapacityBytes();
+    }
+
     private RegionState getState(Region region) {
         return Objects.requireNonNull(states.get(region));
     }
@@ -180,7 +187,8 @@ public final class BufferPool {
 
     /** Looks for a segment in which the buffers of closed files have left {@code minFreeBytes}, and compacts it. */
     private @Nullable PoolSegment claimSparseSegment(Region region, long minFreeBytes) {
-        for (int sampleCount = 0; sampleCount < SAMPLE_COUNT; sampleCount++) {
+        int maxSampleCount = region == Region.INDEX && isEvicting(region) ? 1 : SAMPLE_COUNT;
+        for (int sampleCount = 0; sampleCount < maxSampleCount; sampleCount++) {
             PoolSegment segment = queues.claimNextSample();
             if (segment != null) {
                 boolean isInRegion = segment.region == region;
@@ -211,9 +219,16 @@ public final class BufferPool {
         for (Region victim : List.of(first, Region.COLUMNS, Region.TRANSIENT, region)) {
             PoolSegment segment = queues.claimOldest(victim);
             if (segment != null) {
-                getState(victim).isEvicting = segment.countLiveBytes() > 0;
-                segment.sweepBuffers(
-                        victim == region && victim != Region.TRANSIENT ? maxKeptBytes : 0, maxBufferBytes, false);
+                getState(victim).isEvicting = segment.hasLiveBuffer();
+                long keptBytes = victim == region && victim != Region.TRANSIENT ? maxKeptBytes : 0;
+                if (victim == Region.INDEX
+                        && keptBytes == Long.MAX_VALUE
+                        && segment.countReferencedBytes() > segment.byteSize / 2) {
+                    // A sweep would copy more than it frees.
+                    segment.clearReferences();
+                } else {
+                    segment.sweepBuffers(keptBytes, maxBufferBytes, false);
+                }
                 return segment;
             }
         }

@@ -96,6 +96,10 @@ public class BufferTable {
         return (readSlot(index) & REFERENCED) != 0;
     }
 
+    void clearReference(int index) {
+        SLOTS.getAndBitwiseAnd(slots, index, ~REFERENCED);
+    }
+
     /** Returns false if another thread has loaded the buffer. */
     boolean tryPublish(int index, long address, int pinCount) {
         long slot = readSlot(index);

@@ -80,6 +80,24 @@ final class PoolSegment {
         return byteCount;
     }
 
+    synchronized boolean hasLiveBuffer() {
+        return entries.stream().anyMatch(entry -> !entry.table.isClosed());
+    }
+
+    synchronized long countReferencedBytes() {
+        long byteCount = 0;
+        for (Entry entry : entries) {
+            byteCount += !entry.table.isClosed() && entry.table.isReferenced(entry.index) ? entry.byteCount : 0;
+        }
+        return byteCount;
+    }
+
+    synchronized void clearReferences() {
+        for (Entry entry : entries) {
+            entry.table.clearReference(entry.index);
+        }
+    }
+
     /** Keeps the pinned buffers, and up to {@code maxKeptBytes} of the referenced ones, or of all live ones, that have at most {@code maxBufferBytes}. */
     synchronized void sweepBuffers(long maxKeptBytes, long maxBufferBytes, boolean keepsUnreferenced) {
         // Concurrent reads end in any order.

@@ -179,7 +179,7 @@ public final class PagedRange extends BufferTable {
     public void preloadPages() {
         long stepBytes = Math.min(PRELOAD_BYTES, pool.getMaxPooledBytes());
         long end = byteSize <= pool.getCapacityBytes() / MAX_PRELOAD_DIVISOR ? byteSize : 0;
-        for (long offset = 0; offset < end && !pool.isEvicting(BufferPool.Region.INDEX); offset += stepBytes) {
+        for (long offset = 0; offset < end && pool.mayPreloadIndex(); offset += stepBytes) {
             try (BufferAllocation allocation =
                     pool.allocateBytes(BufferPool.Region.INDEX, Math.min(stepBytes, end - offset))) {
                 MemorySegment memory = allocation.getMemory();

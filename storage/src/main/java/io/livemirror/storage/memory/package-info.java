@@ -1,4 +1,4 @@
-/** Off-heap memory, file mappings and the node's storage budget. */
+/** Off-heap memory and the node's storage budget. */
 @NullMarked
 package io.livemirror.storage.memory;
 

@@ -41,7 +41,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class ReplayBenchmark implements Clock {
     private static final long SOURCE_RATE = Long.getLong("sourceRate", 73_000);
-    private static final int NODE_REPLICA_COUNT = 32;
+    private static final int NODE_REPLICA_COUNT = Integer.getInteger("nodeReplicaCount", 32);
     /** What a default node has for each of its replicas. */
     private static final long REPLICA_MEMORY_BYTES = 57 << 20;
 
