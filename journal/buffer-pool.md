@@ -98,3 +98,7 @@ The run in [the manual](../docs/buffer-pool.md#measurements) held its rate under
 them. By minute it was 36, 45, 54, 62, 79 and 65 ms, which was the run's only failure; its 88,162 answers were right.
 The figures for S3 count the node's network
 bytes, which include the background fill of the cache.
+
+When the index exceeds the pool but not the page cache, a miss costs a read and a checksum where a mapping cost nothing.
+`ReplayBenchmark 3 20000000 20` with `-DnodeReplicaCount=1` took 1,470 and 1,251 ns per change. Giving the index 75% of the pool
+instead of 60%, and not compacting segments that are mostly referenced, lowered that to 1,396 and 1,060 ns, in one run.

@@ -54,6 +54,15 @@ The same runs at commit 23c7d44. The last column is how long the virtual machine
 Only the first meets the target. The stall with 600 cursors has not been isolated. Cores were idle, and each cursor pins
 its own snapshot, so the cost of many pins is the first suspect.
 
+A minimum of an eighth of the foreground slots proved too low. On one 8-core machine with three nodes, the JIT compiler fills the
+cores after a start, and probes timed out for 30 to 60 s. `dashboard-overload --clients 80` there, at 400,000 changes/s, one run each:
+
+| Minimum of the foreground | Lag p99 by 10 s (ms) | Probe p50 (ms) | Refusals |
+| --- | --- | --- | --- |
+| An eighth | 40 to 73 | 36 to 94 | 26 |
+| Half, which was kept | 17 to 42 | 20 to 30 | 11 |
+| All slots | 123 to 198 | 16 to 23 | 328 |
+
 ## Results of the other checks
 
 At 23c7d44, six minutes of generated load peaked at 849 MiB. One node on a 900 MiB file system made its sender wait at 93 MiB
