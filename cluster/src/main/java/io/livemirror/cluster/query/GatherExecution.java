@@ -218,7 +218,7 @@ final class GatherExecution {
     private void startSources(List<SourceDefinition> sources) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = isSmall
                 ? replicas.assignSmallFragment(sources, node.nodeCover().findNodeIds(sources))
-                : replicas.assignScan(sources, isCached());
+                : replicas.assignScan(sources, isCached() || (isRepeated() && exchangesAggregates(fragment.plan())));
         if (isStage) {
             startStage(sourcesByNode);
             return;
@@ -271,9 +271,17 @@ final class GatherExecution {
     }
 
     private boolean isCached() {
-        return runtime.isAggregateCacheEnabled()
-                && fragment.plan() instanceof PlanNode.Aggregate
-                && node.codec().hasEncoded(gather);
+        return fragment.plan() instanceof PlanNode.Aggregate && isRepeated();
+    }
+
+    private boolean isRepeated() {
+        return runtime.isAggregateCacheEnabled() && node.codec().hasEncoded(gather);
+    }
+
+    private static boolean exchangesAggregates(PlanNode plan) {
+        return PlanNodes.getInputs(plan).stream()
+                .anyMatch(input -> (plan instanceof PlanNode.Exchange && input instanceof PlanNode.Aggregate)
+                        || exchangesAggregates(input));
     }
 
     private boolean startLocalPart(List<SourceDefinition> sources) {
