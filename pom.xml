@@ -41,6 +41,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <skipTests>false</skipTests>
+    <!-- Skips all tests but the end-to-end ones, which bin/test runs beside the others. -->
+    <skipModuleTests>${skipTests}</skipModuleTests>
     <!-- Arrays are record components of column vectors and messages by design. -->
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
@@ -197,6 +200,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm.options --add-modules=jdk.incubator.vector -Xmx3g</argLine>
+          <skipTests>${skipModuleTests}</skipTests>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <livemirror.home>${maven.multiModuleProjectDirectory}</livemirror.home>
