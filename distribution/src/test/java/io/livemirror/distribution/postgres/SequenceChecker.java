@@ -106,21 +106,30 @@ final class SequenceChecker {
     }
 
     /** During a migration a table has the name on one of the shards. Afterwards it has exactly their columns. */
-    private void checkNames(Map<String, Map<String, String>> tables, Map<String, Outcome> outcomes) {
-        for (Map<String, Map<String, String>> shard : shardTables) {
-            shard.forEach((name, columns) -> {
-                if (!unloggedNames.contains(name)) {
-                    assertThat(listVersions(tables.keySet(), name.replace("copy", "table")))
-                            .as("mirrored versions of " + name)
-                            .isNotEmpty();
+    private void checkNames(Map<String, Map<String, String>> tables, Map<String, Outcome> outcomes)
+            throws SQLException {
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            for (Map.Entry<String, Map<String, String>> table :
+                    shardTables.get(shardIndex).entrySet()) {
+                String name = table.getKey();
+                if (!unloggedNames.contains(name)
+                        && listVersions(tables.keySet(), name.replace("copy", "table"))
+                                .isEmpty()) {
+                    // Only the periodic catalog reading finds a new table that has no changes (docs/postgres.md).
+                    assertThat(Sql.queryRows(
+                                    shards.get(shardIndex), "SELECT 1 FROM %s.%s".formatted(sequence.schemaName, name)))
+                            .as("rows of " + name + ", which has no mirrored version")
+                            .isEmpty();
+                    outcomes.put(name, Outcome.LOADING);
                 }
                 if (sequence.isMigrated()
-                        && !columns.keySet()
+                        && !table.getValue()
+                                .keySet()
                                 .equals(tables.getOrDefault(name, Map.of()).keySet())) {
                     recordEvent("table " + name + " has the mirrored columns " + tables.get(name));
                     outcomes.put(name, Outcome.LOADING);
                 }
-            });
+            }
         }
     }
 
