@@ -62,6 +62,20 @@ class IncrementalCheckpointTest extends ReplicaPairTest {
     }
 
     @Test
+    void buffersOfAFailedCheckpointArePackedByTheNext() {
+        createTables();
+        pair.commitChanges(() -> IntStream.rangeClosed(1, TABLE_COUNT)
+                .forEach(id -> source.insertRow(id, ReplicaPair.createRow(-1, "new"))));
+        pair.objectStore.setAvailable(false);
+        pair.commitCheckpoint();
+        pair.objectStore.setAvailable(true);
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+        assertThat(uploadedKeys).noneMatch(key -> key.endsWith(".flush"));
+        assertRestoredTables();
+    }
+
+    @Test
     void idleTablesLeaveAPackThatIsMostlyReplaced() {
         createTables();
         String firstPack = uploadedKeys.getFirst();

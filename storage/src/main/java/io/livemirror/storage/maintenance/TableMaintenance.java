@@ -24,6 +24,7 @@ final class TableMaintenance {
 
     private static final long REWRITE_PLANNING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MIN_SEALED_BUFFER_BYTES = 1 << 16;
+    private static final int SMALL_FLUSH_DIVISOR = 8;
     private static final int SHRINK_STEP_PAGE_COUNT = 16;
     private static final int MAX_HASH_BYTES_PER_RUN_ROW = 80;
 
@@ -140,6 +141,9 @@ final class TableMaintenance {
         sealBufferIfNeeded(pressure);
         List<RowGroup> pending = context.role().listUnreferenceableGroups(table);
         pending.removeIf(group -> !table.isSealed(group) || group.isReserved());
+        if (!pressure.isAtLeast(Pressure.HIGH) && isLeftToCheckpoint(pending)) {
+            pending.clear();
+        }
         if (!hasWaitingBuffers) {
             waitingSinceNanos = nowNanos;
         }
@@ -150,6 +154,18 @@ final class TableMaintenance {
             pending.removeIf(group -> group.getEndRowId() > flushEndRowId);
             flushSlot.submitTask(planFlush(pending, term));
         }
+    }
+
+    /** After a failed checkpoint or a takeover, every table has a few rows to upload. The next checkpoint packs them. */
+    private boolean isLeftToCheckpoint(List<RowGroup> pending) {
+        long rowCount = 0;
+        long byteCount = 0;
+        for (RowGroup group : pending) {
+            rowCount += group.getStoredRowCount();
+            byteCount += group.getData().getByteSize();
+        }
+        return rowCount < configuration.maxBufferRowCount() / SMALL_FLUSH_DIVISOR
+                && byteCount < MIN_SEALED_BUFFER_BYTES;
     }
 
     /** Returns the row id below which pending row groups are flushed now, or 0. */
