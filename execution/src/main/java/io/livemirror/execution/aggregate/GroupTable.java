@@ -22,6 +22,9 @@ final class GroupTable {
     private static final int DIRECT_SLOTS_PER_GROUP = 8;
 
     private static final int MIN_RUN_ROW_COUNT = 64;
+    /** With this many rows per new group, a branch on whether a group is new is predicted well. */
+    private static final int MIN_PREDICTABLE_ROW_COUNT = 16;
+
     private static final long NULL_SALT = 0x6A09E667F3BCC909L;
     /** Shared by a thread's tables, because the aggregate cache holds thousands of small ones. */
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
@@ -198,6 +201,11 @@ final class GroupTable {
         int rowIndex = replacePositions(directSlots, groupIds, 0, rowCount);
         int[] slots = directSlots;
         int newCount = 0;
+        while (rowIndex < rowCount && (newCount - 2) * MIN_PREDICTABLE_ROW_COUNT <= rowIndex) {
+            newRows[newCount++] = rowIndex;
+            slots[groupIds[rowIndex]] = groupCount + newCount;
+            rowIndex = replacePositions(slots, groupIds, rowIndex, rowCount);
+        }
         // This loop has no branch on whether a group is new, which would often be mispredicted.
         for (; rowIndex < rowCount; rowIndex++) {
             int slot = slots[groupIds[rowIndex]];

@@ -20,8 +20,10 @@ final class GroupLimit {
 
     private static final int HASH_BITS = 20;
 
-    /** Keys that are still few after this many times the limit in sampled rows are not sampled any more. */
+    /** Sampling takes a lock, so it ends once the sample has this many rows per distinct key. */
     private static final int MAX_SAMPLE_RATIO = 8;
+
+    private static final int MIN_SAMPLED_ROW_COUNT = 16_384;
 
     /** A partial aggregate may output a group several times. */
     private static final int MAX_OUTPUT_RATIO = 2;
@@ -29,9 +31,10 @@ final class GroupLimit {
     private final KeyColumns keys;
     private final long maxGroupCount;
     private final BitSet seenHashes = new BitSet();
-    private final AtomicLong sampledRowCount = new AtomicLong();
     private final AtomicLong outputRowCount = new AtomicLong();
     private int seenCount;
+    private long sampledRowCount;
+    private volatile boolean isSampleComplete;
 
     GroupLimit(Aggregate aggregate, long maxGroupCount) {
         keys = KeyColumns.ofInput(PlanNodes.getOutputTypes(aggregate.input()), aggregate.groupColumns());
@@ -49,10 +52,8 @@ final class GroupLimit {
 
             @Override
             public void accept(Batch batch) {
-                if (++batchCount % SAMPLING_INTERVAL == 0 && sampledRowCount.get() < MAX_SAMPLE_RATIO * maxGroupCount) {
-                    long[] hashes = keys.computeHashes(batch);
-                    sampledRowCount.addAndGet(hashes.length);
-                    checkGroupCount(addHashes(hashes));
+                if (++batchCount % SAMPLING_INTERVAL == 0 && !isSampleComplete) {
+                    checkGroupCount(addHashes(keys.computeHashes(batch)));
                 }
                 output.accept(batch);
             }
@@ -71,6 +72,8 @@ final class GroupLimit {
             seenCount += seenHashes.get(bit) ? 0 : 1;
             seenHashes.set(bit);
         }
+        sampledRowCount += hashes.length;
+        isSampleComplete = sampledRowCount >= Math.max(MIN_SAMPLED_ROW_COUNT, MAX_SAMPLE_RATIO * seenCount);
         return seenCount;
     }
 

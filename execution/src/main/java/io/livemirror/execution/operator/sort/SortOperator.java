@@ -46,8 +46,8 @@ public final class SortOperator {
 
     /** Larger runs miss the cache when they are sorted, and their arrays are slow to grow. */
     private static final long MAX_RUN_BYTES = 4 << 20;
-    /** From this limit on, the threads compute their threshold together. */
-    private static final int MIN_POOLED_ROW_LIMIT = 2048;
+    /** A batch adds at most this many times the limit to the shared threshold's keys, which bounds the time under its lock. */
+    private static final int MAX_POOLED_KEY_RATIO = 4;
 
     private final List<DataType> inputTypes;
     private final SortOrder order;
@@ -172,8 +172,9 @@ public final class SortOperator {
             } else {
                 int candidateCount = selectCandidates(extended);
                 rows.appendSelected(extended, selection, 0, candidateCount);
-                if (threshold != null && rowLimit >= MIN_POOLED_ROW_LIMIT && rowLimit <= MAX_CUT_ROW_LIMIT) {
-                    threshold.poolKeys((LongVector) order.getKeyVectors(extended)[0], selection, candidateCount);
+                if (threshold != null && candidateCount > 0 && rowLimit > 0 && rowLimit <= MAX_CUT_ROW_LIMIT) {
+                    int keyCount = (int) Math.min(candidateCount, MAX_POOLED_KEY_RATIO * rowLimit);
+                    threshold.poolKeys((LongVector) order.getKeyVectors(extended)[0], selection, keyCount);
                 }
                 long surplusCount = rows.getRowCount() - rowLimit;
                 if (rowLimit <= MAX_CUT_ROW_LIMIT

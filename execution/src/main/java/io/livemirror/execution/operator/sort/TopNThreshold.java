@@ -22,7 +22,7 @@ final class TopNThreshold implements ValueFilter {
         this.rowLimit = (int) Math.min(rowLimit, Integer.MAX_VALUE);
     }
 
-    /** Counts the keys of rows that a thread keeps. With a large N, no one thread may ever have that many. */
+    /** Counts the keys of rows that a thread keeps. The Nth key of all threads is a tighter bound than that of any one. */
     synchronized void poolKeys(LongVector keys, int[] selection, int count) {
         long inversion = key.isDescending() ? -1 : 0;
         if (pooledKeys.length < pooledCount + count) {
