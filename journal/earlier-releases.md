@@ -41,7 +41,7 @@ its columns on disk.
 
 ### Steady state
 
-These are from the last 5 minutes of the 10-minute [`soak` run](benchmarks-scenarios.md), with 10 million live rows and
+These are from the last 5 minutes of the 10-minute `soak` run, with 10 million live rows and
 200,000 changes a second. They are sampled every 2 s from `system.tables`, and from the nodes' metrics of flushed and
 rewritten bytes. The live data is taken as the size of the same number of rows in files right after the preload, 37.4 bytes each.
 
