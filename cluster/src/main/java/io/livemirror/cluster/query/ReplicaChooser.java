@@ -234,7 +234,7 @@ final class ReplicaChooser {
         if (hasWarmerReplica(source, nodeId, view)) {
             return WARM_REPLICA_TIMEOUT_NANOS;
         }
-        return isCached && isUsualReplicaClose(source, nodeId, view) ? USUAL_REPLICA_TIMEOUT_NANOS : 0;
+        return isCached && isUsualReplicaLagSmall(source, nodeId, view) ? USUAL_REPLICA_TIMEOUT_NANOS : 0;
     }
 
     private boolean hasWarmerReplica(SourceDefinition source, int nodeId, WatermarkView view) {
@@ -245,7 +245,7 @@ final class ReplicaChooser {
     }
 
     /** Returns whether a replica that is preferred to {@code nodeId} is about to apply the snapshot. */
-    private boolean isUsualReplicaClose(SourceDefinition source, int nodeId, WatermarkView view) {
+    private boolean isUsualReplicaLagSmall(SourceDefinition source, int nodeId, WatermarkView view) {
         for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
             if (replica.watermarkMicros() < timestampMicros
                     && replica.watermarkMicros() >= timestampMicros - MAX_AWAITED_LAG_MICROS

@@ -1,6 +1,7 @@
 package io.livemirror.server.cli;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.livemirror.core.libc.ProcessImage;
 import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.node.NodeLauncher;
@@ -32,7 +33,7 @@ final class NodeCommand implements Callable<Integer> {
                     config.memoryBytes(),
                     ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                             .getTotalMemorySize());
-            NodeLauncher.replaceProcess(NodeLauncher.buildCommand(configFile, config.memoryBytes(), false));
+            ProcessImage.replaceProcess(NodeLauncher.buildCommand(configFile, config.memoryBytes(), false));
         }
         return 0;
     }

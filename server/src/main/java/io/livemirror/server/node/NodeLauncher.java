@@ -1,16 +1,9 @@
 package io.livemirror.server.node;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.server.config.MemoryLayout;
 import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,24 +48,6 @@ public final class NodeLauncher {
     /** Returns the option that identifies a node's process. It comes first, since a listed command line is truncated. */
     public static String formatConfigOption(Path configFile) {
         return "-D" + CONFIG_PROPERTY + "=" + configFile.toAbsolutePath();
-    }
-
-    /** Replaces this process with {@code command}, so that a service manager's signals reach the node itself. */
-    public static void replaceProcess(List<String> command) throws IOException {
-        Linker linker = Linker.nativeLinker();
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment arguments = arena.allocate(ADDRESS, command.size() + 1L);
-            for (int index = 0; index < command.size(); index++) {
-                arguments.setAtIndex(ADDRESS, index, arena.allocateFrom(command.get(index)));
-            }
-            linker.downcallHandle(
-                            linker.defaultLookup().findOrThrow("execv"),
-                            FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS))
-                    .invoke(arena.allocateFrom(command.getFirst()), arguments);
-        } catch (Throwable e) {
-            throw new IOException("cannot execute " + command.getFirst(), e);
-        }
-        throw new IOException("cannot execute " + command.getFirst());
     }
 
     /** Returns the class path that bin/livemirror uses, which a test's own class path is not. */
