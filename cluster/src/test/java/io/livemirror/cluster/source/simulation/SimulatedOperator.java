@@ -27,10 +27,14 @@ final class SimulatedOperator implements RecoveryMembers {
 
     List<String> recoverSources(List<Integer> lostNodeIds, boolean isFromCheckpoint) {
         List<String> outcomes = runCommand(new RecoveryRequest(List.of(), lostNodeIds, isFromCheckpoint, true));
+        List<Integer> losingSourceIds = cluster.getCatalog().sources().keySet().stream()
+                .filter(sourceId -> outcomes.stream()
+                        .anyMatch(line ->
+                                line.contains("\"shard_%d\"".formatted(sourceId)) && line.contains("send again")))
+                .toList();
+        losingSourceIds.forEach(cluster.logChecker::ignoreSource);
         List<SimulatedSender> losingSenders = cluster.senders.stream()
-                .filter(sender -> outcomes.stream()
-                        .anyMatch(line -> line.contains("\"shard_%d\"".formatted(sender.sourceId))
-                                && line.contains("send again")))
+                .filter(sender -> losingSourceIds.contains(sender.sourceId))
                 .toList();
         losingSenders.forEach(this::acceptLoss);
         try {
@@ -73,7 +77,7 @@ final class SimulatedOperator implements RecoveryMembers {
     private void acceptLoss(SimulatedSender sender) {
         sender.stop();
         sender.forgetAcknowledgements();
-        cluster.logChecker.ignoreSource(sender.sourceId);
+
         cluster.checksLag = false;
         listResponsiveNodes().forEach(node -> node.process.savedWatermarksAtStart.remove(sender.sourceId));
     }
