@@ -47,6 +47,23 @@ With only updates of the wide table, 100,000 a second on one 8-core machine, par
 1,164 bytes of disk writes each. Whole rows took 46.2 and 2,033. Replay alone was 2.4 times as expensive, and the log cheaper.
 That was one run each, with the table in the pool.
 
+## Results
+
+Neither target is met. On six 8-core nodes with `--memory 26g`, one run each, with no wrong answer:
+
+| Commit | Rate | Duration | Lag p99 by minute | Dashboard p99 | Analyst p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `b77781f9` | 600,000 | 90 s | 47, 43 ms | Infinite | Infinite | Failed |
+| `950dbb3a` | 300,000 | 180 s | 35, 29, 29 ms | 233 ms | 13.9 s | Passed |
+| `950dbb3a` | 500,000 | 120 s | 42, 35 ms | 1,372 ms | 17.6 s | Passed |
+
+In the first, the top merchants took 6 s. Failed corrections could remove a query from the cache for good, and a plan with an
+exchange did not wait for its usual replicas. Both were fixed before the other runs. Their analyst p99 comes from a backlog that
+forms at the start and ends after 60 s; afterwards it was under 2 s in each 10 s interval.
+
+On 32 cores, three 20 s runs of `9aee3d20` at 1.8 M/s, with 30 million rows, failed. The two on an uncontended host had a
+lag p99 of 142 and 357 ms and an analyst p99 of 3.5 and 5.7 s, at 12.3 CPU seconds per million, which is 22 of the nodes' 24 cores.
+
 ## What failed
 
 - Overlapping the misses of values in write buffers too changed nothing measurable: 2.5 to 3.0 µs.
