@@ -30,6 +30,25 @@ The price is that the loss of a leader ends the epoch, 350 ms later, with a paus
 other design, the members trust the sender not to use one number for different bytes; one that does can make the replicas of
 its own source differ.
 
+## Result
+
+Six 8-core machines, two generators, 3.5 M changes/s, 50 M rows and the default queries; one run each. The faults hit one node,
+and 90 probes a second ran on the other five. Cells are the range of p99 lag over 10 s intervals, with the maximum, in ms.
+
+| Phase | Through the leader (0.2.0) | Sender-ordered, with this release's other changes |
+| --- | --- | --- |
+| No fault | 76 to 81 (144) | 33 to 47 (88) |
+| The interval after the warm-up | 112 (218) | 229 (304) |
+| SIGSTOP for 50 to 200 ms every 2 s | 199 to 272 (322) | 41 to 48 (84) |
+| SIGSTOP for 8 s, then SIGKILL | 799 (857) | 59 (74) |
+| The rejoin | 105 to 138 (207) | 63 to 180 (210) |
+
+After SIGKILL of all six nodes, p99 lag was back at 71 ms 30 s later.
+
+Three causes of lag remain. Single connections from a generator stall for 130 to 250 ms several times a minute, which shows when
+a second member is slow or rejoining. The benchmark's process sends up to 300 ms late around its garbage collections. And a sender
+that is short of bandwidth costs 0.5 to 2 s of lag whenever one of its sources tries direct delivery again.
+
 ## What failed
 
 - Closing the epoch for each control entry was ruled out by arithmetic: 48 sources write more than five checkpoints and
@@ -52,3 +71,7 @@ its own source differ.
   could advance. The leader now abandons such a transaction after 2 s.
 - A member that receives a batch late must not take it for a recent contact, or lag is understated. Exchanging receipt times
   needs clock offsets between members. The sender's own monotonic time, converted from the safe side, is simpler.
+- Asking for relays after 15 ms when a source depends on one connection gained nothing: p99 was 49 to 62 ms under stalls and up
+  to 258 ms during a rejoin.
+- One delivery mode for all sources of a process, tried again after 20 s, still had p99 of 69 to 603 ms with a capped generator. It
+  also left the other generator relaying after the preload, so it was dropped.
