@@ -10,7 +10,7 @@ from pathlib import Path
 from event_log import read_events
 from history import History, replay_sources
 from mutations import create_replacements
-from promises import CHECKS, get_percentile, measure_healthy_lag
+from promises import CHECKS, FULL_RUN_CHECKS, get_percentile, measure_healthy_lag
 
 PRINTED_VIOLATION_COUNT = 3
 
@@ -62,9 +62,9 @@ def print_summary(history):
             print(f"{name}: p50={p50:.1f} ms p99={p99:.1f} ms of {len(lags)} probes")
 
 
-def run_checks(history):
+def run_checks(checks, history):
     failure_count = 0
-    for check in CHECKS:
+    for check in checks:
         examined_count, violations = find_violations(check, history)
         print(f"{'FAIL' if violations else 'ok  '} {check.__name__}: {len(violations)} violations in {examined_count}")
         for event, violation in violations[:PRINTED_VIOLATION_COUNT]:
@@ -90,14 +90,16 @@ def check_record():
     parser.add_argument(
         "--mutations", action="store_true", help="also test the checks, with falsified copies of a complete record"
     )
+    parser.add_argument("--short-run", action="store_true", help="omit the lag limit and the coverage of storage")
     options = parser.parse_args()
+    checks = [check for check in CHECKS if not (options.short_run and check in FULL_RUN_CHECKS)]
     events = read_events(options.record_directory)
     replacements = list(create_replacements(events)) if options.mutations else []
     replays = replay_sources(options.record_directory, events + [replacement[-1] for replacement in replacements])
     history = History(events, replays)
     print_phases(history)
     print_summary(history)
-    return run_checks(history) + run_mutations(events, replays, replacements)
+    return run_checks(checks, history) + run_mutations(events, replays, replacements)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """One generator per promise. Each yields (event, violation) for what it examines; violation is falsy if it holds."""
 
 import bisect
+import math
 import re
 from collections import Counter
 
@@ -168,12 +169,17 @@ def check_background_load(history):
 
 
 def check_slow_disk(history):
-    """Changes are applied in each half of the time for which one node has a slow disk."""
+    """While one node has a slow disk, the p99 lag on the other nodes is within the healthy limit."""
     for fault in history.events["slow_disk"]:
-        samples = [event for event in history.events["progress"] if fault["start_time"] < event["time"] < fault["time"]]
-        counts = [sum(int(row[2] or 0) for row in sample["rows"]) for sample in samples]
-        advances = len(counts) >= 3 and counts[0] < counts[len(counts) // 2] < counts[-1]
-        yield fault, not advances and f"change_counts={counts}"
+        lags = [
+            query["send_time"] - get_snapshot(query)
+            for query in history.snapshot_answers
+            if query["role"] == "probe"
+            and query["node"] != fault["node"]
+            and fault["start_time"] < query["send_time"] < fault["time"]
+        ]
+        lag = get_percentile(lags, 0.99) if lags else math.inf
+        yield fault, lag >= LAG_LIMIT_MICROSECONDS and f"p99 lag={lag} microseconds of probe_count={len(lags)}"
 
 
 def is_corrupt_read(history, event):
@@ -256,12 +262,17 @@ def check_healthy_lag(history):
         yield history.events["start"][0], lag >= LAG_LIMIT_MICROSECONDS and f"p99 lag={lag} microseconds"
 
 
-def check_coverage(history):
-    """The run recovered from every fault, and had rewrites, index runs, a corrupt read and answers to each query."""
+def check_storage_coverage(history):
+    """The modelled tables had data files, rewrites and index runs."""
     start = history.events["start"][0]
-    yield (history.events["aborted"] or [start])[0], not history.events["end"] and "the run did not complete"
     for name in ["rewrite_count", "file_count", "index_bytes"]:
         yield start, not any(event[name] for event in history.events["statistics"]) and f"{name} stayed 0"
+
+
+def check_coverage(history):
+    """The run recovered from every fault, and had a corrupt read and answers to each query."""
+    start = history.events["start"][0]
+    yield (history.events["aborted"] or [start])[0], not history.events["end"] and "the run did not complete"
     if history.events["corruption"]:
         has_corrupt_read = any(query["sqlstate"] == "XX001" for query in history.events["query"])
         yield start, not has_corrupt_read and "no query read a corrupt block"
@@ -289,5 +300,7 @@ CHECKS = [
     check_errors,
     check_memory_bound,
     check_healthy_lag,
+    check_storage_coverage,
     check_coverage,
 ]
+FULL_RUN_CHECKS = [check_healthy_lag, check_storage_coverage]  # These need an idle machine, or large tables.
