@@ -94,6 +94,31 @@ class ChangeLogRulesTest {
     }
 
     @Test
+    void redeliveryIsSkippedAlthoughItsTableHasChanged() throws Exception {
+        cluster.execute("CREATE TABLE former (id text PRIMARY KEY)");
+        String change = "{'op':'insert','table':'former','row':{'id':'x'}}";
+        String log = formatTransaction(1, at(1), insert(1, "a"), change, change);
+        ingest(log).requireSuccess();
+        int sequence = 1;
+        for (String statement : new String[] {
+            "ALTER TABLE former RENAME TO renamed",
+            "CREATE TABLE former (id integer PRIMARY KEY)",
+            "DROP TABLE former; DROP TABLE renamed"
+        }) {
+            cluster.execute(statement);
+            sequence++;
+            log += formatTransaction(sequence, at(sequence), insert(sequence, "a"));
+            ingest(log).requireSuccess();
+            assertThat(cluster.queryRows(ITEMS)).hasSize(sequence);
+        }
+        assertThat(ingest(formatTransaction(5, at(5), change)).requireFailure()).contains("does not exist");
+        assertThat(ingest(formatTransaction(1, at(9), change)).requireFailure()).contains("does not exist");
+        assertThat(ingest(log.replaceFirst(".*\"commit\".*\n", "")).requireFailure())
+                .contains("has no commit");
+        assertThat(readSource("saved_sequence, anomaly_count")).isEqualTo("4|0");
+    }
+
+    @Test
     void lateTimestampsAreRaisedAndFutureOnesRefused() throws Exception {
         String output = ingest(formatHeartbeat(at(10))
                         + formatTransaction(1, at(3), insert(1, "late"))

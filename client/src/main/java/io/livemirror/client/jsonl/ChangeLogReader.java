@@ -33,6 +33,9 @@ public final class ChangeLogReader {
     private CommitListener commitListener = (_, _, _) -> {};
     private long openSequence;
     private long previousLineNumber;
+    private long savedSequence;
+    private long savedWatermarkMicros;
+    private boolean lineNamesTable;
 
     interface CommitListener {
         void onCommit(long sequence, long commitTimestamp, LineReader line);
@@ -68,6 +71,12 @@ public final class ChangeLogReader {
         commitListener = listener;
     }
 
+    /** Identifies the redelivered transactions, whose changes need not match the current definitions. */
+    void setSavedProgress(long sequence, long watermarkMicros) {
+        savedSequence = sequence;
+        savedWatermarkMicros = watermarkMicros;
+    }
+
     boolean hasStaleDefinitions() {
         return !schemas.isEmpty() && !tableSupplier.get().tables().equals(schemas);
     }
@@ -75,10 +84,7 @@ public final class ChangeLogReader {
     private void copyLines(LineReader line) throws IOException {
         try {
             while (line.advance()) {
-                ChangeRecord parsed = parseLine(line);
-                if (parsed != null) {
-                    applyRecord(parsed, line);
-                }
+                copyLine(line);
             }
         } catch (JsonProcessingException e) {
             throw addLineNumber(line, createInvalid(describeJsonError(e.getOriginalMessage())));
@@ -90,6 +96,55 @@ public final class ChangeLogReader {
         if (writer.isInTransaction()) {
             throw createInvalid("the input ends inside the transaction that begins on line " + beginLineNumber);
         }
+    }
+
+    private void copyLine(LineReader line) throws IOException {
+        lineNamesTable = false;
+        try {
+            ChangeRecord parsed = parseLine(line);
+            if (parsed != null) {
+                applyRecord(parsed, line);
+            }
+        } catch (LivemirrorException e) {
+            if (!lineNamesTable || !isInSavedTransaction()) {
+                throw e;
+            }
+            skipTransaction(line);
+        }
+    }
+
+    /** The last saved commit is at most 1 microsecond after the watermark. A later one means that the source was reset. */
+    private boolean isInSavedTransaction() {
+        return writer.isInTransaction() && openSequence <= savedSequence && openTimestamp - 1 <= savedWatermarkMicros;
+    }
+
+    /** Sends none of the open transaction, so a log that a recovery has shortened reports a gap instead of saving a part. */
+    private void skipTransaction(LineReader line) throws IOException {
+        writer.rollback();
+        while (line.advance()) {
+            lineNamesTable = false;
+            ChangeRecord parsed = null;
+            try {
+                parsed = ChangeRecord.parse(line, this::findTable);
+            } catch (LivemirrorException e) {
+                if (!lineNamesTable) {
+                    throw e;
+                }
+            }
+            if (parsed != null && !lineNamesTable) {
+                if (!"commit".equals(parsed.operation)) {
+                    break;
+                }
+                recordCommit(line);
+                return;
+            }
+        }
+        throw createInvalid("the transaction that begins on line %d has no commit".formatted(beginLineNumber));
+    }
+
+    private void recordCommit(LineReader line) {
+        lastCommitTimestamp = openTimestamp;
+        commitListener.onCommit(openSequence, openTimestamp, line);
     }
 
     private static String describeJsonError(String cause) {
@@ -110,6 +165,9 @@ public final class ChangeLogReader {
         try {
             return ChangeRecord.parse(line, this::findTable);
         } catch (LivemirrorException e) {
+            if (isInSavedTransaction() && !schemas.isEmpty()) {
+                throw e;
+            }
             Description description = tableSupplier.get();
             if (description.tables().equals(schemas)) {
                 throw e;
@@ -127,6 +185,7 @@ public final class ChangeLogReader {
     }
 
     private RowParser findTable(String name) {
+        lineNamesTable = true;
         RowParser table = tables.get(name);
         if (table == null) {
             table = tables.get(name.toLowerCase(Locale.ROOT));
@@ -155,8 +214,7 @@ public final class ChangeLogReader {
             case "load_end" -> writer.endLoad(requireTable(parsed).getSchema());
             case "commit" -> {
                 writer.commit();
-                lastCommitTimestamp = openTimestamp;
-                commitListener.onCommit(openSequence, openTimestamp, line);
+                recordCommit(line);
             }
             case "heartbeat" -> writer.heartbeat(requireField(parsed.timestamp, "timestamp"));
             default ->

@@ -65,6 +65,7 @@ public final class ChangeLogSender {
         unsavedCommits.clear();
         long startOffset = savedCommit.endOffset();
         ChangeLogReader reader = new ChangeLogReader(writer, client::describeCluster);
+        reader.setSavedProgress(writer.getSavedSequence(), writer.getWatermark());
         reader.resumeAfter(savedCommit.lineNumber(), savedCommit.timestamp(), (sequence, timestamp, line) -> {
             unsavedCommits.add(
                     new Commit(sequence, timestamp, line.getLineNumber(), startOffset + line.getEndOffset()));
