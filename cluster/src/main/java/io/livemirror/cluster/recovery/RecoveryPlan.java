@@ -110,9 +110,14 @@ record RecoveryPlan(
                         sequence,
                         listMemberIds().stream().map(this::describeMember).collect(Collectors.joining(", ")),
                         mayLoseTransactions()
-                                ? "Any saved transaction after that is lost: send again from sequence %d."
-                                        .formatted(sequence + 1)
+                                ? "Any saved transaction after that is lost: " + describeRemedy(sequence)
                                 : "No saved transaction is lost, unless one of these disks is an old copy.");
+    }
+
+    private String describeRemedy(long sequence) {
+        return source.postgres() == null
+                ? "send again from sequence %d.".formatted(sequence + 1)
+                : "if system.sources.error then reports missing changes, run ALTER SOURCE ... RELOAD.";
     }
 
     private String describeMember(int nodeId) {
