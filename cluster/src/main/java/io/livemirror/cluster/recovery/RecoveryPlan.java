@@ -48,6 +48,10 @@ record RecoveryPlan(
         if (loggedName != null && !snapshots.containsCheckpoint(source.id(), loggedName)) {
             // An older checkpoint was deleted as garbage. A newer one was lost, and the operator might put it back.
             isLogUsable &= isNewer(loggedName, newest.checkpointName()) ? !mayRollBack : hasQuorum;
+        } else if (mayRollBack && loggedName != null && isNewer(loggedName, newest.checkpointName())) {
+            // The nodes can have repaired a lost manifest from their caches, but not all of its files.
+            isLogUsable &= snapshots.containsAllObjects(source.id(), loggedName)
+                    || !snapshots.containsAllObjects(source.id(), newest.checkpointName());
         }
         return hasQuorum && isLogUsable
                 ? null

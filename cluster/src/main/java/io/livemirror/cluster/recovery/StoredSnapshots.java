@@ -5,6 +5,7 @@ import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoredCheckpoint;
@@ -12,6 +13,8 @@ import io.livemirror.storage.object.Envelope;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds in the object store the state from which a source can continue without a log. */
 public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
@@ -43,6 +46,17 @@ public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
 
     boolean containsCheckpoint(int sourceId, String name) throws IOException {
         return !objectStore.list(formatKey(sourceId, name)).isEmpty();
+    }
+
+    boolean containsAllObjects(int sourceId, @Nullable String checkpointName) throws IOException {
+        try {
+            return checkpointName != null
+                    && Set.copyOf(objectStore.list(formatKey(sourceId, "")))
+                            .containsAll(storage.describeCheckpoint(sourceId, checkpointName)
+                                    .keys());
+        } catch (NoSuchFileException | UnreadableFileException _) {
+            return false;
+        }
     }
 
     private SourceSnapshot readRestoredCut(int sourceId) throws IOException {

@@ -239,8 +239,13 @@ public final class SourceNode implements IngestService, ServingStores {
 
     public List<MemberReport> describeLogs() {
         return replicas.entrySet().stream()
-                .map(entry -> entry.getValue().getRecovery().describeLog(stores.containsKey(entry.getKey())))
+                .map(entry -> entry.getValue().getRecovery().describeLog(servesAllTables(entry.getKey())))
                 .toList();
+    }
+
+    private boolean servesAllTables(int sourceId) {
+        SourceStore store = stores.get(sourceId);
+        return store != null && !store.hasUnreadableTable();
     }
 
     /** Returns false if this node has no member of the source's group. */

@@ -18,9 +18,12 @@ public record ObjectRecovery(SourceObjects objects) {
         List<ObjectName> newestFirst = objects.listObjects().reversed();
         ObjectName checkpoint = null;
         for (ObjectName name : newestFirst) {
-            if (checkpoint == null) {
-                checkpoint = name.kind() == ObjectName.Kind.CHECKPOINT ? name : null;
-            } else if (name.kind() == ObjectName.Kind.POSITION && name.uploadTerm() == checkpoint.uploadTerm()) {
+            if (name.kind() == ObjectName.Kind.CHECKPOINT) {
+                // A position belongs to the next manifest only. A repaired manifest can lack its own.
+                checkpoint = name;
+            } else if (checkpoint != null
+                    && name.kind() == ObjectName.Kind.POSITION
+                    && name.uploadTerm() == checkpoint.uploadTerm()) {
                 byte[] position = Envelope.readPayload(objects.readObject(name), objects.formatKey(name));
                 return new StoredCheckpoint(
                         checkpoint.toString(), position, newestFirst.getFirst().uploadTerm());

@@ -34,6 +34,10 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
     @Override
     public DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException {
         List<ObjectName> names = new ArrayList<>(objects.listObjects());
+        if (!Set.copyOf(names).containsAll(garbage.referencedNames())) {
+            // An older checkpoint may be the only complete one, as after a copy of the store was put back.
+            return new DeletionCandidates(List.of(), false);
+        }
         names.removeIf(name -> !garbage.containsName(name));
         Set<ObjectName> retainedNames = objects.listHeldObjects();
         Set<Long> uncoveredTimestamps = Arrays.stream(pinnedTimestamps)

@@ -140,20 +140,28 @@ class OperatorRecoveryTest {
         cluster.checkConvergence();
     }
 
-    @Test
-    void olderObjectStoreIsUsedOnlyOnRequest() throws IOException {
+    /** From cached metadata, the nodes repair the manifest of a checkpoint whose data files are lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void olderObjectStoreIsUsedOnlyOnRequest(boolean hasCachedMetadata) throws IOException {
         Map<String, byte[]> copy = new HashMap<>();
         for (String key : cluster.objectStore.list("sources/")) {
             copy.put(key, cluster.objectStore.get(key));
         }
         scheduler.runFor(6 * Scheduler.SECOND);
         cluster.nodes.forEach(SimulatedNode::kill);
-        cluster.objectStore.list("sources/").forEach(cluster.objectStore.reliableStore::delete);
-        copy.forEach((key, content) -> cluster.objectStore.reliableStore.put(key, MemorySegment.ofArray(content)));
         cluster.nodes.forEach(node -> node.objectStore.cache.list("").forEach(node.objectStore.cache::delete));
+        for (String key : cluster.objectStore.list("sources/")) {
+            if (hasCachedMetadata && key.matches(".*[.](checkpoint|listing|deletions|position)")) {
+                MemorySegment content = MemorySegment.ofArray(cluster.objectStore.get(key));
+                cluster.nodes.forEach(node -> node.objectStore.cache.put(key, content));
+            }
+            cluster.objectStore.reliableStore.delete(key);
+        }
+        copy.forEach((key, content) -> cluster.objectStore.reliableStore.put(key, MemorySegment.ofArray(content)));
         cluster.hasCorruptObject = true;
         cluster.nodes.forEach(SimulatedNode::start);
-        scheduler.runFor(3 * Scheduler.SECOND);
+        scheduler.runFor((hasCachedMetadata ? 60 : 3) * Scheduler.SECOND);
 
         assertThat(operator.recoverSources()).isEmpty();
         assertThat(operator.recoverSources(List.of(), true))
