@@ -97,7 +97,7 @@ class ChangeLogRulesTest {
     void redeliveryIsSkippedAlthoughItsTableHasChanged() throws Exception {
         cluster.execute("CREATE TABLE former (id text PRIMARY KEY)");
         String change = "{'op':'insert','table':'former','row':{'id':'x'}}";
-        String log = formatTransaction(1, at(1), insert(1, "a"), change, change);
+        String log = formatTransaction(1, at(1), insert(1, "a"), change, change.replace('x', 'y'));
         ingest(log).requireSuccess();
         int sequence = 1;
         for (String statement : new String[] {
