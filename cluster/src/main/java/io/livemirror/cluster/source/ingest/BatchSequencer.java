@@ -82,7 +82,7 @@ final class BatchSequencer {
                     commitMicros,
                     watermarkMicros,
                     progress.changeCount() + changeCount,
-                    sourceClock.recordContact(receivedMicros, incoming.receiptMicros),
+                    sourceClock.recordContact(receivedMicros, watermarkMicros, incoming.receiptMicros),
                     incoming.position);
             entries.add(new SourceEntry.Changes(
                     startIndex, completeEndIndex, Fragments.NONE, !hasFragment, floor, progress));

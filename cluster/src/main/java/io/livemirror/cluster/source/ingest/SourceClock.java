@@ -32,15 +32,20 @@ final class SourceClock {
         boundaryMicros = Math.max(progress.commitMicros(), progress.watermarkMicros());
     }
 
-    /** Records that {@code timestampMicros} was received at {@code receiptMicros} on this node's steady clock. */
-    SourceProgress.Contact recordContact(long timestampMicros, long receiptMicros) {
+    /**
+     * Records that {@code timestampMicros} was received at {@code receiptMicros} on this node's steady clock.
+     *
+     * @param watermarkMicros the resulting watermark. A lagging replica can serve it although it is below the horizon,
+     *     so the timestamps above it do not expire.
+     */
+    SourceProgress.Contact recordContact(long timestampMicros, long watermarkMicros, long receiptMicros) {
         long elapsedMicros = Math.max(0, receiptMicros - steadyMicros);
         long advanceMicros = elapsedMicros - elapsedMicros / DRIFT_DIVISOR;
         steadyMicros = receiptMicros;
         olderMicros += advanceMicros;
         newerMicros = Math.max(newerMicros + advanceMicros, timestampMicros);
         newestMicros = Math.max(newestMicros, timestampMicros);
-        if (horizonMicros.getAsLong() >= boundaryMicros) {
+        if (Math.min(horizonMicros.getAsLong(), watermarkMicros) >= boundaryMicros) {
             olderMicros = newerMicros;
             newerMicros = Long.MIN_VALUE;
             boundaryMicros = newestMicros;
