@@ -47,7 +47,8 @@ final class Leadership {
     }
 
     /** A seal must not restart the waits before a transfer or a change of voters, or frequent seals would prevent them. */
-    void inheritTickCounts(Leadership previous) {
+    void inheritPendingChanges(Leadership previous) {
+        hasPendingMembershipChange = previous.hasPendingMembershipChange;
         for (FollowerProgress follower : followers) {
             FollowerProgress old = previous.findFollower(follower.nodeId);
             if (old != null) {
@@ -75,7 +76,7 @@ final class Leadership {
 
     /** Makes the change that has waited for the end of a delegation, and returns whether there was one. */
     boolean resumeMembershipChange() {
-        if (!hasPendingMembershipChange || group.isDelegated()) {
+        if (!hasPendingMembershipChange || group.isDelegated() || !isMembershipCommitted()) {
             return false;
         }
         changeMembership();
@@ -110,7 +111,7 @@ final class Leadership {
 
     /** Returns whether the committed membership excludes {@code nodeId}. */
     boolean hasRemoved(int nodeId) {
-        return findFollower(nodeId) == null && group.getCommitIndex() >= log.getMembershipIndex();
+        return findFollower(nodeId) == null && isMembershipCommitted();
     }
 
     void onAppendResult(int senderId, Message.AppendResult result) {
@@ -152,7 +153,7 @@ final class Leadership {
     long computeCommitIndex() {
         List<Integer> voterIds = log.getVoterIds();
         long index = computeQuorumIndex(voterIds);
-        if (index >= log.getMembershipIndex() && group.getCommitIndex() < log.getMembershipIndex()) {
+        if (index >= log.getMembershipIndex() && !isMembershipCommitted()) {
             index = Math.min(index, computeQuorumIndex(findVotersForPendingChange()));
         }
         return index >= firstIndex ? index : 0;
@@ -195,9 +196,15 @@ final class Leadership {
         return reachableVoterCount >= computeMajority();
     }
 
+    private boolean isMembershipCommitted() {
+        return group.getCommitIndex() >= log.getMembershipIndex();
+    }
+
     private void changeMembership() {
-        boolean canChange = group.getCommitIndex() >= log.getMembershipIndex() && !transfer.isInProgress();
-        List<Integer> voterIds = canChange ? controller.chooseNextVoters() : null;
+        if (!isMembershipCommitted()) {
+            return;
+        }
+        List<Integer> voterIds = transfer.isInProgress() ? null : controller.chooseNextVoters();
         hasPendingMembershipChange = voterIds != null && group.isDelegated();
         if (voterIds != null && !group.isDelegated()) {
             appendMembership(voterIds);
@@ -230,7 +237,7 @@ final class Leadership {
      */
     private List<Integer> findVotersForPendingChange() {
         List<Integer> voterIds = log.getVoterIds();
-        if (group.getCommitIndex() >= log.getMembershipIndex()) {
+        if (isMembershipCommitted()) {
             return voterIds;
         }
         List<Integer> previousIds = log.findVotersAt(group.getCommitIndex());

@@ -471,7 +471,7 @@ public final class RaftGroup {
         tenure = sealingTerm == getTerm() ? tenure : getTerm();
         leadership = new Leadership(this, node, log, voterIds);
         if (sealingTerm == getTerm() && sealedLeadership != null) {
-            leadership.inheritTickCounts(sealedLeadership);
+            leadership.inheritPendingChanges(sealedLeadership);
         }
         sealedLeadership = null;
         markChanged();

@@ -48,6 +48,27 @@ class MembershipTest {
     }
 
     @Test
+    void votersChangeWhileAFullLogKeepsTheSenderFromClosingItsEpoch() {
+        moveAndSettle(List.of(1, 2, 3));
+        cluster.objectStore.failureProbability = 1;
+        for (int attemptCount = 0; sender.isSaving(); attemptCount++) {
+            assertThat(attemptCount).isLessThan(10_000);
+        }
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 4));
+
+        cluster.waitUntil(
+                "node 4 is a voter",
+                () -> cluster.getNode(1)
+                        .findGroup(sender.sourceId)
+                        .getLog()
+                        .getVoterIds()
+                        .contains(4));
+
+        cluster.objectStore.failureProbability = 0;
+        cluster.checkConvergence();
+    }
+
+    @Test
     void removedMembersDoNotElectAnOldDisk() {
         moveAndSettle(List.of(1, 2, 3));
         SimulatedNode node = cluster.getNode(1);
