@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.log.raft.RaftGroup;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -48,21 +49,23 @@ class MembershipTest {
     }
 
     @Test
-    void votersChangeWhileAFullLogKeepsTheSenderFromClosingItsEpoch() {
+    void votersChangeAfterOneSealIfTheSenderCannotCloseItsEpoch() {
         moveAndSettle(List.of(1, 2, 3));
         cluster.objectStore.failureProbability = 1;
         for (int attemptCount = 0; sender.isSaving(); attemptCount++) {
             assertThat(attemptCount).isLessThan(10_000);
         }
+        RaftGroup group = cluster.getNode(1).findGroup(sender.sourceId);
         cluster.moveSource(sender.sourceId, List.of(1, 2, 4));
+        cluster.waitUntil("the change is pending", group::hasPendingMembershipChange);
+        long previousTerm = group.getTerm();
+        cluster.waitUntil("the epoch is sealed", () -> !group.isDelegated());
 
-        cluster.waitUntil(
-                "node 4 is a voter",
-                () -> cluster.getNode(1)
-                        .findGroup(sender.sourceId)
-                        .getLog()
-                        .getVoterIds()
-                        .contains(4));
+        cluster.waitUntil("node 4 is a voter", () -> {
+ assertThat(group.isDelegated()).isFalse();
+ return group.getLog().getVoterIds().contains(4);
+});
+        assertThat(group.getTerm()).isEqualTo(previousTerm + 1);
 
         cluster.objectStore.failureProbability = 0;
         cluster.checkConvergence();
