@@ -6,6 +6,7 @@ import io.livemirror.cluster.source.MemberReport;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.util.List;
@@ -141,6 +142,8 @@ record RecoveryPlan(
                 .count();
         return checkpoint != null
                 || longest == null
+                // This log is an incomplete copy after an earlier recovery, so it does not show the current voters.
+                || GroupRecovery.computeEpoch(longest.lastTerm()) < longest.epoch()
                 || unknownCount >= Math.min(2, longest.voterIds().size());
     }
 

@@ -62,9 +62,9 @@ class MembershipTest {
         cluster.waitUntil("the epoch is sealed", () -> !group.isDelegated());
 
         cluster.waitUntil("node 4 is a voter", () -> {
- assertThat(group.isDelegated()).isFalse();
- return group.getLog().getVoterIds().contains(4);
-});
+            assertThat(group.isDelegated()).isFalse();
+            return group.getLog().getVoterIds().contains(4);
+        });
         assertThat(group.getTerm()).isEqualTo(previousTerm + 1);
 
         cluster.objectStore.failureProbability = 0;

@@ -1,0 +1,39 @@
+package io.livemirror.cluster.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.MemberReport;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 is unreachable, and the log of node 2 ends in recovery epoch 0 with both as voters. */
+class RecoveryPlanTest {
+    private static final List<Integer> NODE_IDS = List.of(1, 2);
+
+    @Test
+    void oneOfTwoVotersHasEverySavedTransaction() {
+        RecoveryPlan plan = createPlan(0);
+
+        assertThat(plan.listNeededNodeIds()).isEmpty();
+        assertThat(plan.describeOutcome()).contains("No saved transaction is lost");
+    }
+
+    @Test
+    void incompleteCopyAfterAnEarlierRecoveryMayLackSavedTransactions() {
+        RecoveryPlan plan = createPlan(7);
+
+        assertThat(plan.listNeededNodeIds()).containsExactly(1);
+        assertThat(plan.describeOutcome()).contains("send again from sequence 11");
+    }
+
+    private static RecoveryPlan createPlan(int memberEpoch) {
+        SourceDefinition source =
+                new SourceDefinition(3, "shard", false, false, new Placement(NODE_IDS, NODE_IDS, NODE_IDS, 1), null);
+        MemberReport report =
+                new MemberReport(3, 2, memberEpoch, 1, 13, 10, 0, null, NODE_IDS, false, false, false, false);
+        return new RecoveryPlan(source, List.of(report), Set.of(2), null);
+    }
+}
