@@ -213,9 +213,14 @@ final class ChangeRouter {
             List<GeneratedColumns.Change> changes = listNextChanges(new GeneratedColumns.Change(xid, type, body));
             SourceConnection connection = getEvaluationConnection();
             try {
-                target.evaluatedBodies()
-                        .addAll(Objects.requireNonNull(target.generated())
-                                .appendValues(changes, connection, this::waitUntilVisible));
+                GeneratedColumns generated = Objects.requireNonNull(target.generated());
+                List<ByteBuffer> bodies = generated.appendValues(
+                        changes, new MirroredRowReader(context, tables, target.table()), connection, this::waitUntilVisible);
+                if (generated.hasReadCurrentRows()) {
+                    tables.refuseEarlierSnapshots(target.table(), Long.parseLong(
+                            connection.queryText("SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8")));
+                }
+                target.evaluatedBodies().addAll(bodies);
             } catch (SQLException | LivemirrorException failure) {
                 // A lost connection throws here, and ends the session instead of the table.
                 connection.execute("SELECT");

@@ -26,6 +26,8 @@ final class FollowedTable {
 
     /** The stream's position just after the last change of its rows. */
     long changeLsn;
+    /** The source's time when a spooled change last took a value from a current row, or 0. */
+    long loadLookupMicros;
 
     private long retryDelayNanos;
     private long retryNanos = System.nanoTime();

@@ -276,7 +276,21 @@ final class FollowedTables {
         invalidateTable(table, "it failed, and system.sources has the cause");
     }
 
+    /** Keeps queries on {@code table} off the snapshots up to {@code micros}, which can have values of later transactions. */
+    void refuseEarlierSnapshots(FollowedTable table, long micros) {
+        if (table.load != null) {
+            table.loadLookupMicros = micros;
+        } else {
+            raiseValidFrom(List.of(table.mapping.tableId()), Math.max(micros, getNextMicros()) + 1);
+        }
+    }
+
     void completeLoad(FollowedTable table, TableSchema schema) {
+        if (table.loadLookupMicros != 0) {
+            raiseValidFrom(List.of(schema.id()), Math.max(table.loadLookupMicros, getNextMicros()) + 1);
+            table.loadLookupMicros = 0;
+        }
+        recordChange(table);
         log.getTransaction().endLoad(schema);
         table.load = null;
         table.clearFailure();
@@ -327,19 +341,23 @@ final class FollowedTables {
                 .map(TableMapping::tableId)
                 .toList();
         if (!tableIds.isEmpty()) {
+            raiseValidFrom(tableIds, getNextMicros() + 1);
+        }
+        return true;
+    }
+
+    private void raiseValidFrom(List<Integer> tableIds, long micros) {
             context.catalogs().update(editor -> {
                 Catalog catalog = editor.getCatalog();
                 for (int tableId : tableIds) {
                     if (catalog.tables().containsKey(tableId)) {
                         TableOrigin.Builder origin =
                                 new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
-                        origin.validFromMicros.merge(context.sourceId(), getNextMicros() + 1, Math::max);
+                        origin.validFromMicros.merge(context.sourceId(), micros, Math::max);
                         editor.putOrigin(tableId, origin.build());
                     }
                 }
             });
-        }
-        return true;
     }
 
     private void advanceWatermark(long micros) {

@@ -1,5 +1,7 @@
 package io.livemirror.connector.postgres.session;
 
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.source.CopyStream;
@@ -41,6 +43,8 @@ final class GeneratedColumns {
                          WHERE f.adrelid = attrelid AND f.adnum = attnum)
             FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype <> 'd'""";
 
+    private static final int MAX_ROWS_LENGTH = 16 << 20;
+
     /** An Insert or Update message of transaction {@code xid}, positioned after the relation's OID. */
     record Change(int xid, byte type, ByteBuffer body) {}
 
@@ -55,6 +59,8 @@ final class GeneratedColumns {
     private final Map<Integer, Column> columns = new HashMap<>();
     private final SortedSet<Integer> inputNumbers = new TreeSet<>();
     private final Set<Integer> lookupXids = new HashSet<>();
+    /** Null until a change of the current batch needs it. */
+    private @Nullable UnchangedValues unchangedValues;
 
     GeneratedColumns(PublishedTable table, List<PublishedColumn> outputs, Layout layout) {
         this.table = table;
@@ -64,8 +70,8 @@ final class GeneratedColumns {
         tuple = new TextTuple(layout.columnNumbers().size());
     }
 
-    /** Returns the body of each change, followed by a TupleData of the generated values. */
-    List<ByteBuffer> appendValues(List<Change> changes, SourceConnection connection, XidWaiter waiter)
+    /** Returns the bodies of the first changes, usually all, each followed by a TupleData of the generated values. */
+    List<ByteBuffer> appendValues(List<Change> changes, UnchangedValues.RowReader reader, SourceConnection connection, XidWaiter waiter)
             throws SQLException, InterruptedException {
         if (columns.isEmpty()) {
             readColumns(connection);
@@ -73,10 +79,19 @@ final class GeneratedColumns {
         StringJoiner rows = new StringJoiner(", ");
         List<BitSet> unchangedOutputs = new ArrayList<>();
         lookupXids.clear();
-        for (Change change : changes) {
+        unchangedValues = null;
+        while (unchangedOutputs.size() < changes.size() && rows.length() < MAX_ROWS_LENGTH) {
+            int index = unchangedOutputs.size();
             unchangedOutputs.add(new BitSet());
-            rows.add(formatRow(unchangedOutputs.size(), change, unchangedOutputs.getLast()));
+            rows.add(formatRow(index, changes.get(index), unchangedOutputs.getLast(), number -> {
+                if (unchangedValues == null) {
+                    unchangedValues = new UnchangedValues(table, layout, changes, inputNumbers, reader);
+                }
+                String text = unchangedValues.findText(index, number);
+                return text == null ? formatLookup(changes.get(index).xid, number) : formatLiteral(number, text);
+            }));
         }
+        unchangedValues = null;
         if (!lookupXids.isEmpty()) {
             waiter.waitUntilVisible(lookupXids);
         }
@@ -88,6 +103,11 @@ final class GeneratedColumns {
             bodies.add(values.appendTo(changes.get(bodies.size()).body, unchangedOutputs.get(bodies.size())));
         }
         return bodies;
+    }
+
+    /** Returns whether the last batch read the source's current rows, so that values can be from later transactions. */
+    boolean hasReadCurrentRows() {
+        return !lookupXids.isEmpty();
     }
 
     /** Blocks until the source's other sessions see transactions that the stream has delivered. */
@@ -125,7 +145,7 @@ final class GeneratedColumns {
     }
 
     /** Returns a row of VALUES: its number, whether each output is evaluated, and the inputs. */
-    private String formatRow(int rowNumber, Change change, BitSet unchangedOutputs) {
+    private String formatRow(int rowNumber, Change change, BitSet unchangedOutputs, IntFunction<String> unchangedFormatter) {
         boolean hasOldTuple = TextTuple.readChange(change.type, change.body.duplicate(), oldTuple, tuple);
         StringJoiner row = new StringJoiner(", ", "(", ")").add(Integer.toString(rowNumber));
         Set<Integer> neededNumbers = new HashSet<>();
@@ -140,8 +160,7 @@ final class GeneratedColumns {
         }
         for (int number : inputNumbers) {
             if (isUnchanged(number) && neededNumbers.contains(number)) {
-                lookupXids.add(change.xid);
-                row.add(formatLookup(number));
+row.add(unchangedFormatter.apply(number));
             } else {
                 row.add(formatLiteral(number));
             }
@@ -149,8 +168,9 @@ final class GeneratedColumns {
         return row.toString();
     }
 
-    /** An update does not send a large value that it left unchanged. If the row has changed again, that change follows. */
-    private String formatLookup(int number) {
+    /** Reads a column of the source's current row. If the row has changed again, that change follows. */
+    private String formatLookup(int xid, int number) {
+        lookupXids.add(xid);
         if (table.hierarchy().hasMemberKeys()) {
             throw new LivemirrorException(
                     SqlState.DATA_EXCEPTION,
@@ -165,7 +185,10 @@ final class GeneratedColumns {
     }
 
     private String formatLiteral(int number) {
-        String text = tuple.findText(layout.columnNumbers().indexOf(number));
+        return formatLiteral(number, tuple.findText(layout.columnNumbers().indexOf(number)));
+    }
+
+    private String formatLiteral(int number, @Nullable String text) {
         return (text == null ? "NULL" : "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'") + "::"
                 + getColumn(number).type;
     }
