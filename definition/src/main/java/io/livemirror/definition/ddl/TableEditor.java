@@ -1,5 +1,6 @@
 package io.livemirror.definition.ddl;
 
+import java.nio.charset.StandardCharsets;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Builds a table's next definition, and refuses the changes that stored rows cannot follow without a reload. */
 public final class TableEditor {
     public static final int MAX_COLUMN_COUNT = 1600;
+    /** A file's block repeats a default for each older row, and no limit of row or segment sizes counts those copies. */
+    private static final int MAX_DEFAULT_BYTES = 16 << 10;
     public static final int MAX_KEY_COLUMN_COUNT = 32;
 
     private static final String SOURCE_COLUMN_NAME = "_source";
@@ -72,6 +75,10 @@ public final class TableEditor {
         return columns.stream().anyMatch(column -> column.name().equals(columnName));
     }
 
+    public static boolean isDefaultTooLong(@Nullable String defaultText) {
+        return defaultText != null && defaultText.getBytes(StandardCharsets.UTF_8).length > MAX_DEFAULT_BYTES;
+    }
+
     /** Appends a column with a new id. */
     public void addColumn(ColumnSchema column) {
         requireUnusedName(column.name());
@@ -82,6 +89,11 @@ public final class TableEditor {
         if (!column.type().getScalarKind().isColumnKind()) {
             throw LivemirrorException.createUnsupported(
                     "type %s of column \"%s\"".formatted(column.type().formatName(), column.name()));
+        }
+        if (isDefaultTooLong(column.defaultText())) {
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the default of column \"%s\" exceeds %d bytes".formatted(column.name(), MAX_DEFAULT_BYTES));
         }
         if (previousSchema != null && !column.nullable() && column.defaultText() == null) {
             throw new LivemirrorException(

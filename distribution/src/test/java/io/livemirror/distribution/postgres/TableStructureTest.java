@@ -4,6 +4,7 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.FutureTask;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.util.List;
@@ -177,6 +178,47 @@ class TableStructureTest extends TwoShardTestBase {
             shard.execute(script);
             assertEqualAfterLoad(shard, "TABLE item");
         }
+    }
+
+    /** A transaction of 5,000 rows exceeds a batch, so the mirror cannot supply the values of its later updates. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void generatedValueOfUnchangedLargeInputIsExactInEverySnapshot(int bulkRowCount) throws Exception {
+        String body = "(SELECT string_agg(md5(i || '-' || pg_current_xact_id()), '') FROM generate_series(1, 300) i)";
+        mirrorShards("""
+                CREATE TABLE item (id int PRIMARY KEY, version int, body text, digest text GENERATED ALWAYS AS (md5(version::text || body)) STORED);
+                INSERT INTO item SELECT -i, 0, '' FROM generate_series(1, %d) i;
+                INSERT INTO item VALUES (1, 0, %s)""".formatted(bulkRowCount, body));
+        assertAllEqualAfterLoad("TABLE item");
+        String commit = "; COMMIT; PERFORM pg_sleep(0.001 * (n % 4)); ";
+        String update = "UPDATE item SET version = n WHERE id < 0; UPDATE item SET version = version + 1 WHERE id > 0";
+        String steps = String.join(commit, update, "UPDATE item SET body = " + body + " WHERE id = 1", update,
+                "UPDATE item SET id = 2 WHERE id = 1", update, "DELETE FROM item WHERE id = 2", "INSERT INTO item VALUES (1, 0, " + body + ")", "");
+        FutureTask<Boolean> writer = new FutureTask<>(() -> {
+            shard.execute("DO $$ BEGIN FOR n IN 1..%d LOOP %s END LOOP; END $$".formatted(bulkRowCount == 0 ? 200 : 8, steps));
+            return true;
+        });
+        Thread.ofPlatform().start(writer);
+        try (Connection connection = cluster.connect(1)) {
+            do {
+                assertThat(Sql.queryRows(connection, "SELECT id, version, digest FROM item WHERE digest IS DISTINCT FROM md5(version::text || body)")).isEmpty();
+            } while (!writer.isDone());
+        } finally {
+            writer.get();
+        }
+        assertAllEqualNow("TABLE item");
+    }
+
+    @Test
+    void longDefaultReloadsItsTableAndIsRefusedOnTheMirror() throws Exception {
+        mirrorShards("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1), (2)");
+        String addColumn = "ALTER TABLE item ADD %s text DEFAULT '%s'";
+        executeOnShards(addColumn.formatted("longest", "x".repeat(16_384)));
+        assertAllEqualNow("SELECT id, md5(longest) FROM item");
+        executeOnShards(addColumn.formatted("body", "x".repeat(100_000)));
+        assertAllEqualAfterLoad("SELECT id, md5(body) FROM item");
+        assertThatThrownBy(() -> cluster.execute(addColumn.formatted("note", "x".repeat(16_385))))
+                .hasMessageContaining("the default of column \"note\" exceeds 16384 bytes");
     }
 
     private void mirrorEvents(boolean isViaRoot) throws Exception {

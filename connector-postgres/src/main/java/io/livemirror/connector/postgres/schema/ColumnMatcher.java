@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.definition.ddl.TableEditor;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
@@ -80,6 +81,9 @@ final class ColumnMatcher {
         }
         // Rows that were stored without a column show its default.
         String value = formatMissingValue(column, target.type());
+        if (TableEditor.isDefaultTooLong(value)) {
+            return false;
+        }
         if (Objects.equals(target.defaultText(), value)
                 && !old.staleColumnIds().contains(target.id())
                 && !old.columnIds().containsValue(target.id())) {
@@ -148,7 +152,8 @@ final class ColumnMatcher {
             columnIds.put(column.number(), 0);
             return;
         }
-        int columnId = mirrored.addHiddenColumn(column.type(), formatMissingValue(column, column.type()));
+        String value = formatMissingValue(column, column.type());
+        int columnId = mirrored.addHiddenColumn(column.type(), TableEditor.isDefaultTooLong(value) ? null : value);
         columnIds.put(column.number(), columnId);
     }
 
