@@ -2,6 +2,9 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
+import io.livemirror.session.ScriptOutcome;
+import io.livemirror.session.SqlService;
 import io.livemirror.pgwire.server.PgwireOptions;
 import io.livemirror.session.QueryMetrics.Outcome;
 import io.livemirror.session.TextResult;
@@ -180,6 +183,19 @@ class ConnectionLifeCycleTest extends ServerTestBase {
         assertThat(results)
                 .extracting(result -> result.rows().toString())
                 .containsExactly("[[1], [2]]", "[[1], [null]]");
+    }
+
+    @Test
+    void scriptResultsAreReservedUntilTheyAreEncoded() {
+        SqlService service = server.getSqlService();
+        String query = "SELECT repeat('x', 16000) FROM generate_series(1, 1000)";
+        Supplier<ScriptOutcome> runner = () -> service.runScript("livemirror", Map.of(), query, 1000);
+        ScriptOutcome concurrent = service.runScript("livemirror", Map.of(), query, 1000, outcome -> {
+            assertThat(outcome.error()).isNull();
+            return runner.get();
+        });
+        assertThat(concurrent.error()).hasMessageStartingWith("out of memory: the result");
+        assertThat(runner.get().requireSuccess().getFirst().rows()).hasSize(1000);
     }
 
     private void assertRefused(String sqlStateCode, String roleName, String... parameters) throws IOException {

@@ -1,5 +1,7 @@
 package io.livemirror.session;
 
+import java.util.function.Function;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -114,7 +116,18 @@ public final class SqlService implements AutoCloseable {
      * @param maxRowCount the rows to keep of each result; its query stops there
      */
     public ScriptOutcome runScript(String roleName, Map<String, String> settings, String script, int maxRowCount) {
-        TextResultCollector collector = new TextResultCollector(maxRowCount);
+        return runScript(roleName, settings, script, maxRowCount, outcome -> outcome);
+    }
+
+    /** Runs a script, and keeps the memory of its results reserved until {@code encoder} returns. */
+    public <T> T runScript(String roleName, Map<String, String> settings, String script, int maxRowCount, Function<ScriptOutcome, T> encoder) {
+        try (MemoryReservation memory = memoryPool.createReservation()) {
+            return encoder.apply(collectResults(roleName, settings, script, maxRowCount, memory));
+        }
+    }
+
+    private ScriptOutcome collectResults(String roleName, Map<String, String> settings, String script, int maxRowCount, MemoryReservation memory) {
+        TextResultCollector collector = new TextResultCollector(maxRowCount, memory);
         try (Session session = openSession(roleName, settings, "", collector, () -> {})) {
             session.getTransaction().setDefinitionListener(collector);
             session.executeScript(script, maxRowCount + 1L);

@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
@@ -16,8 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class TextResultCollector implements ResultReceiver, Transaction.DefinitionListener {
     private static final long MAX_RESULT_BYTES = 64 << 20;
     private static final int VALUE_OVERHEAD_BYTES = 48;
+    /** The strings, the encoder's buffer and the response. */
+    private static final int COPY_COUNT = 3;
+    /** Smaller results are not reserved, so the console's status queries work while the pool is full. */
+    private static final long MAX_UNRESERVED_BYTES = 256 << 10;
 
     private final int maxRowCount;
+    private final MemoryReservation memory;
     private final List<TextResult> results = new ArrayList<>();
     private final IdentityHashMap<CatalogChange, Integer> uncommittedResultIndexes = new IdentityHashMap<>();
     private long startNanos = System.nanoTime();
@@ -28,7 +34,8 @@ final class TextResultCollector implements ResultReceiver, Transaction.Definitio
     private boolean isTruncated;
     private long resultBytes;
 
-    TextResultCollector(int maxRowCount) {
+    TextResultCollector(int maxRowCount, MemoryReservation memory) {
+        this.memory = memory;
         this.maxRowCount = maxRowCount;
     }
 
@@ -82,6 +89,9 @@ final class TextResultCollector implements ResultReceiver, Transaction.Definitio
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the results exceed " + MAX_RESULT_BYTES
                                 + " bytes; use a PostgreSQL client, which streams them");
+            }
+            if (resultBytes > MAX_UNRESERVED_BYTES) {
+                memory.resize(COPY_COUNT * resultBytes, "the result (use a PostgreSQL client, which streams it)");
             }
             rows.add(row);
         }

@@ -66,13 +66,7 @@ public record HttpRoutes(
         if (path.equals("/api/query")) {
             Map<String, String> settings =
                     Map.of("application_name", request.path("application_name").asText("http"));
-            ScriptOutcome outcome =
-                    sql.runScript(role.name(), settings, request.path("sql").asText(), MAX_ROW_COUNT);
-            Map<String, Object> fields =
-                    Map.of("results", outcome.results(), "finished_at_micros", Clock.SYSTEM.getWallMicros());
-            return outcome.error() == null
-                    ? HttpResponse.createJson(HTTP_OK, fields)
-                    : HttpResponse.fromException(outcome.error(), fields);
+            return sql.runScript(role.name(), settings, request.path("sql").asText(), MAX_ROW_COUNT, HttpRoutes::encodeOutcome);
         }
         if (!path.startsWith(ADMINISTRATION_PREFIX)) {
             return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
@@ -86,6 +80,14 @@ public record HttpRoutes(
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, ErrorMessages.describe(e), e);
         }
+    }
+
+    private static HttpResponse encodeOutcome(ScriptOutcome outcome) {
+            Map<String, Object> fields =
+                    Map.of("results", outcome.results(), "finished_at_micros", Clock.SYSTEM.getWallMicros());
+            return outcome.error() == null
+                    ? HttpResponse.createJson(HTTP_OK, fields)
+                    : HttpResponse.fromException(outcome.error(), fields);
     }
 
     private RoleDefinition authenticate(@Nullable String authorization, String clientAddress) {
