@@ -2,16 +2,16 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Supplier;
-import io.livemirror.session.ScriptOutcome;
-import io.livemirror.session.SqlService;
 import io.livemirror.pgwire.server.PgwireOptions;
 import io.livemirror.session.QueryMetrics.Outcome;
+import io.livemirror.session.ScriptOutcome;
+import io.livemirror.session.SqlService;
 import io.livemirror.session.TextResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 

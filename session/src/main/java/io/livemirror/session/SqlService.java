@@ -1,7 +1,5 @@
 package io.livemirror.session;
 
-import java.util.function.Function;
-import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -9,6 +7,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.ddl.SourceStatements;
 import io.livemirror.definition.relation.MetadataCache;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.sql.planner.CachingQueryPlanner;
 import io.livemirror.sql.planner.QueryPlanner;
 import io.livemirror.system.ClusterStatistics;
@@ -24,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /** A node's SQL front end, which the wire protocol server and the HTTP console share. Thread-safe. */
 public final class SqlService implements AutoCloseable {
@@ -120,13 +120,19 @@ public final class SqlService implements AutoCloseable {
     }
 
     /** Runs a script, and keeps the memory of its results reserved until {@code encoder} returns. */
-    public <T> T runScript(String roleName, Map<String, String> settings, String script, int maxRowCount, Function<ScriptOutcome, T> encoder) {
+    public <T> T runScript(
+            String roleName,
+            Map<String, String> settings,
+            String script,
+            int maxRowCount,
+            Function<ScriptOutcome, T> encoder) {
         try (MemoryReservation memory = memoryPool.createReservation()) {
             return encoder.apply(collectResults(roleName, settings, script, maxRowCount, memory));
         }
     }
 
-    private ScriptOutcome collectResults(String roleName, Map<String, String> settings, String script, int maxRowCount, MemoryReservation memory) {
+    private ScriptOutcome collectResults(
+            String roleName, Map<String, String> settings, String script, int maxRowCount, MemoryReservation memory) {
         TextResultCollector collector = new TextResultCollector(maxRowCount, memory);
         try (Session session = openSession(roleName, settings, "", collector, () -> {})) {
             session.getTransaction().setDefinitionListener(collector);

@@ -1,10 +1,10 @@
 package io.livemirror.session;
 
-import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.ddl.CatalogChange;
+import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.sql.relation.Relation.Column;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.livemirror.definition.ddl;
 
-import java.nio.charset.StandardCharsets;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -9,6 +8,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +21,7 @@ public final class TableEditor {
     public static final int MAX_COLUMN_COUNT = 1600;
     /** A file's block repeats a default for each older row, and no limit of row or segment sizes counts those copies. */
     private static final int MAX_DEFAULT_BYTES = 16 << 10;
+
     public static final int MAX_KEY_COLUMN_COUNT = 32;
 
     private static final String SOURCE_COLUMN_NAME = "_source";

@@ -4,9 +4,9 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.sql.SQLException;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,14 +191,25 @@ class TableStructureTest extends TwoShardTestBase {
                 INSERT INTO item SELECT -i, 0, '' FROM generate_series(1, %d) i;
                 INSERT INTO item VALUES (1, 0, %s)""".formatted(bulkRowCount, body));
         assertAllEqualAfterLoad("TABLE item");
-        String commit = "; COMMIT; INSERT INTO commit_time VALUES (clock_timestamp()); PERFORM pg_sleep(0.001 * (n % 4)); ";
+        String commit =
+                "; COMMIT; INSERT INTO commit_time VALUES (clock_timestamp()); PERFORM pg_sleep(0.001 * (n % 4)); ";
         String update = "UPDATE item SET version = n WHERE id < 0; UPDATE item SET version = version + 1 WHERE id > 0";
-        String steps = String.join(commit, update, "UPDATE item SET body = " + body + " WHERE id = 1", update,
-                "UPDATE item SET id = 2 WHERE id = 1", update, "DELETE FROM item WHERE id = 2", "INSERT INTO item VALUES (1, 0, " + body + ")", "");
+        String steps = String.join(
+                commit,
+                update,
+                "UPDATE item SET body = " + body + " WHERE id = 1",
+                update,
+                "UPDATE item SET id = 2 WHERE id = 1",
+                update,
+                "DELETE FROM item WHERE id = 2",
+                "INSERT INTO item VALUES (1, 0, " + body + ")",
+                "");
         String query = "SELECT id, version FROM item WHERE digest IS DISTINCT FROM md5(version::text || body)";
-        try (Connection holder = cluster.connect(1); Connection reader = cluster.connect(1)) {
+        try (Connection holder = cluster.connect(1);
+                Connection reader = cluster.connect(1)) {
             Sql.execute(holder, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM item");
-            shard.execute("DO $$ BEGIN FOR n IN 1..%d LOOP %s END LOOP; END $$".formatted(bulkRowCount == 0 ? 12 : 1, steps));
+            shard.execute(
+                    "DO $$ BEGIN FOR n IN 1..%d LOOP %s END LOOP; END $$".formatted(bulkRowCount == 0 ? 12 : 1, steps));
             assertAllEqualNow("TABLE commit_time");
             for (String timestamp : shard.queryRows("TABLE commit_time")) {
                 Sql.execute(reader, "SET as_of_timestamp = '" + timestamp + "'");

@@ -66,7 +66,8 @@ public record HttpRoutes(
         if (path.equals("/api/query")) {
             Map<String, String> settings =
                     Map.of("application_name", request.path("application_name").asText("http"));
-            return sql.runScript(role.name(), settings, request.path("sql").asText(), MAX_ROW_COUNT, HttpRoutes::encodeOutcome);
+            return sql.runScript(
+                    role.name(), settings, request.path("sql").asText(), MAX_ROW_COUNT, HttpRoutes::encodeOutcome);
         }
         if (!path.startsWith(ADMINISTRATION_PREFIX)) {
             return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
@@ -83,11 +84,11 @@ public record HttpRoutes(
     }
 
     private static HttpResponse encodeOutcome(ScriptOutcome outcome) {
-            Map<String, Object> fields =
-                    Map.of("results", outcome.results(), "finished_at_micros", Clock.SYSTEM.getWallMicros());
-            return outcome.error() == null
-                    ? HttpResponse.createJson(HTTP_OK, fields)
-                    : HttpResponse.fromException(outcome.error(), fields);
+        Map<String, Object> fields =
+                Map.of("results", outcome.results(), "finished_at_micros", Clock.SYSTEM.getWallMicros());
+        return outcome.error() == null
+                ? HttpResponse.createJson(HTTP_OK, fields)
+                : HttpResponse.fromException(outcome.error(), fields);
     }
 
     private RoleDefinition authenticate(@Nullable String authorization, String clientAddress) {

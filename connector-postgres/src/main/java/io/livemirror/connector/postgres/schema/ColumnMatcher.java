@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.schema;
 
-import io.livemirror.definition.ddl.TableEditor;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
@@ -9,6 +8,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.definition.ddl.TableEditor;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -215,10 +215,15 @@ final class ChangeRouter {
             try {
                 GeneratedColumns generated = Objects.requireNonNull(target.generated());
                 List<ByteBuffer> bodies = generated.appendValues(
-                        changes, new MirroredRowReader(context, tables, target.table()), connection, this::waitUntilVisible);
+                        changes,
+                        new MirroredRowReader(context, tables, target.table()),
+                        connection,
+                        this::waitUntilVisible);
                 if (generated.hasReadCurrentRows()) {
-                    tables.refuseEarlierSnapshots(target.table(), Long.parseLong(
-                            connection.queryText("SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8")));
+                    tables.refuseEarlierSnapshots(
+                            target.table(),
+                            Long.parseLong(connection.queryText(
+                                    "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::int8")));
                 }
                 target.evaluatedBodies().addAll(bodies);
             } catch (SQLException | LivemirrorException failure) {

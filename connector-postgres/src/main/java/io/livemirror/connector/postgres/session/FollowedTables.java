@@ -347,17 +347,17 @@ final class FollowedTables {
     }
 
     private void raiseValidFrom(List<Integer> tableIds, long micros) {
-            context.catalogs().update(editor -> {
-                Catalog catalog = editor.getCatalog();
-                for (int tableId : tableIds) {
-                    if (catalog.tables().containsKey(tableId)) {
-                        TableOrigin.Builder origin =
-                                new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
-                        origin.validFromMicros.merge(context.sourceId(), micros, Math::max);
-                        editor.putOrigin(tableId, origin.build());
-                    }
+        context.catalogs().update(editor -> {
+            Catalog catalog = editor.getCatalog();
+            for (int tableId : tableIds) {
+                if (catalog.tables().containsKey(tableId)) {
+                    TableOrigin.Builder origin =
+                            new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
+                    origin.validFromMicros.merge(context.sourceId(), micros, Math::max);
+                    editor.putOrigin(tableId, origin.build());
                 }
-            });
+            }
+        });
     }
 
     private void advanceWatermark(long micros) {

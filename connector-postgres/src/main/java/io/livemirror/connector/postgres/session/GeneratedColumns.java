@@ -1,7 +1,5 @@
 package io.livemirror.connector.postgres.session;
 
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.source.CopyStream;
@@ -22,7 +20,9 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Has the source evaluate the generated columns that its stream omits, for many changes in one query. */
 final class GeneratedColumns {
@@ -71,7 +71,8 @@ final class GeneratedColumns {
     }
 
     /** Returns the bodies of the first changes, usually all, each followed by a TupleData of the generated values. */
-    List<ByteBuffer> appendValues(List<Change> changes, UnchangedValues.RowReader reader, SourceConnection connection, XidWaiter waiter)
+    List<ByteBuffer> appendValues(
+            List<Change> changes, UnchangedValues.RowReader reader, SourceConnection connection, XidWaiter waiter)
             throws SQLException, InterruptedException {
         if (columns.isEmpty()) {
             readColumns(connection);
@@ -145,7 +146,8 @@ final class GeneratedColumns {
     }
 
     /** Returns a row of VALUES: its number, whether each output is evaluated, and the inputs. */
-    private String formatRow(int rowNumber, Change change, BitSet unchangedOutputs, IntFunction<String> unchangedFormatter) {
+    private String formatRow(
+            int rowNumber, Change change, BitSet unchangedOutputs, IntFunction<String> unchangedFormatter) {
         boolean hasOldTuple = TextTuple.readChange(change.type, change.body.duplicate(), oldTuple, tuple);
         StringJoiner row = new StringJoiner(", ", "(", ")").add(Integer.toString(rowNumber));
         Set<Integer> neededNumbers = new HashSet<>();
@@ -160,7 +162,7 @@ final class GeneratedColumns {
         }
         for (int number : inputNumbers) {
             if (isUnchanged(number) && neededNumbers.contains(number)) {
-row.add(unchangedFormatter.apply(number));
+                row.add(unchangedFormatter.apply(number));
             } else {
                 row.add(formatLiteral(number));
             }

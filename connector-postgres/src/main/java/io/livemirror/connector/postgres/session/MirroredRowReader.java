@@ -1,27 +1,27 @@
 package io.livemirror.connector.postgres.session;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
-import io.livemirror.core.error.SqlState;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.type.TextFormat;
-import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.schema.TableSchema;
-import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.execution.function.PostgresNames;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads rows by key from the mirror, after all changes that the stream has applied. Callers hold the lock. */
 final class MirroredRowReader implements UnchangedValues.RowReader {
@@ -53,18 +53,24 @@ final class MirroredRowReader implements UnchangedValues.RowReader {
         }
         Map<List<String>, Map<Integer, String>> rows = new HashMap<>();
         try {
-            context.mirror().readRows(
-                    Objects.requireNonNull(table.schema),
-                    context.sourceName(),
-                    numbers.stream().map(this::formatColumn).collect(Collectors.joining(", ")),
-                    formatFilter(keys, numbers.subList(0, keyLength)),
-                    tables.getHeartbeatMicros(),
-                    (types, batch) -> {
-                        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                            Map<Integer, String> texts = readTexts(types, batch, rowIndex, numbers);
-                            rows.put(numbers.stream().limit(keyLength).map(texts::get).toList(), texts);
-                        }
-                    });
+            context.mirror()
+                    .readRows(
+                            Objects.requireNonNull(table.schema),
+                            context.sourceName(),
+                            numbers.stream().map(this::formatColumn).collect(Collectors.joining(", ")),
+                            formatFilter(keys, numbers.subList(0, keyLength)),
+                            tables.getHeartbeatMicros(),
+                            (types, batch) -> {
+                                for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                                    Map<Integer, String> texts = readTexts(types, batch, rowIndex, numbers);
+                                    rows.put(
+                                            numbers.stream()
+                                                    .limit(keyLength)
+                                                    .map(texts::get)
+                                                    .toList(),
+                                            texts);
+                                }
+                            });
         } catch (LivemirrorException _) {
             // The rows so far are exact, and the caller reads the others from the source.
         }

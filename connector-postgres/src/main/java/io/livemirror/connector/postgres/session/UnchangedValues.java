@@ -1,16 +1,16 @@
 package io.livemirror.connector.postgres.session;
 
-import org.jspecify.annotations.Nullable;
-import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.decode.TextTuple;
+import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.source.PublishedTable;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The large values that a batch's updates left unchanged, and so did not send. Each is in an earlier change of the batch,
@@ -37,15 +37,19 @@ final class UnchangedValues {
             Set<Integer> columnNumbers,
             RowReader reader) {
         List<Integer> numbers = layout.columnNumbers();
-        List<Integer> keyIndexes = table.listKeyColumns().stream().map(key -> numbers.indexOf(key.number())).toList();
+        List<Integer> keyIndexes = table.listKeyColumns().stream()
+                .map(key -> numbers.indexOf(key.number()))
+                .toList();
         TextTuple oldTuple = new TextTuple(numbers.size());
         TextTuple tuple = new TextTuple(numbers.size());
         Map<List<String>, RowVersion> latestVersions = new HashMap<>();
         Set<List<String>> missingKeys = new HashSet<>();
         Set<Integer> missingNumbers = new HashSet<>();
         for (GeneratedColumns.Change change : changes) {
-            boolean hasOldTuple = TextTuple.readChange(change.type(), change.body().duplicate(), oldTuple, tuple);
-            List<String> oldKey = change.type() == 'I' ? List.of() : readKey(hasOldTuple ? oldTuple : tuple, keyIndexes);
+            boolean hasOldTuple =
+                    TextTuple.readChange(change.type(), change.body().duplicate(), oldTuple, tuple);
+            List<String> oldKey =
+                    change.type() == 'I' ? List.of() : readKey(hasOldTuple ? oldTuple : tuple, keyIndexes);
             RowVersion previous = latestVersions.getOrDefault(oldKey, new RowVersion(oldKey, Map.of()));
             RowVersion version = new RowVersion(previous.storedKey, new HashMap<>(previous.sentTexts));
             for (int number : columnNumbers) {
@@ -53,7 +57,9 @@ final class UnchangedValues {
                 String text = tuple.findText(index);
                 if (text != null) {
                     version.sentTexts.put(number, text);
-                } else if (tuple.isUnchanged(index) && !version.sentTexts.containsKey(number) && !version.storedKey.isEmpty()) {
+                } else if (tuple.isUnchanged(index)
+                        && !version.sentTexts.containsKey(number)
+                        && !version.storedKey.isEmpty()) {
                     missingKeys.add(version.storedKey);
                     missingNumbers.add(number);
                 }
@@ -69,11 +75,15 @@ final class UnchangedValues {
     String findText(int changeIndex, int columnNumber) {
         RowVersion version = versions.get(changeIndex);
         String text = version.sentTexts.get(columnNumber);
-        return text != null ? text : storedRows.getOrDefault(version.storedKey, Map.of()).get(columnNumber);
+        return text != null
+                ? text
+                : storedRows.getOrDefault(version.storedKey, Map.of()).get(columnNumber);
     }
 
     /** The decoder rejects a change whose key lacks a value. */
     private static List<String> readKey(TextTuple tuple, List<Integer> keyIndexes) {
-        return keyIndexes.stream().map(index -> Objects.requireNonNullElse(tuple.findText(index), "")).toList();
+        return keyIndexes.stream()
+                .map(index -> Objects.requireNonNullElse(tuple.findText(index), ""))
+                .toList();
     }
 }
