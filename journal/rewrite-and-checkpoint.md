@@ -22,7 +22,7 @@ the second copy and 46 without the first.
 
 Rewrites are chosen by rows freed per row copied, with a file counted as 21,845 dead rows. They must break even until
 28.5% of a table's rows are dead. Merging counts only if it triples the largest input, which bounds how often a row moves.
-These constants were not tuned; `docs/storage.md` has what they cost.
+These constants were not tuned; `docs/internals/storage.md` has what they cost.
 
 ## What went wrong
 

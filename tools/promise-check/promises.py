@@ -193,7 +193,7 @@ def is_corrupt_read(history, event):
 
 
 def get_allowed_sqlstates(history, event):
-    """Follows "These failures end the query" in docs/query-execution.md."""
+    """Follows "These failures end the query" in docs/internals/query-execution.md."""
     allowed, phase_names = {"72000"}, set(history.get_phase_names(event))
     if any(
         outage["node"] == event["node"] and not outage["is_pause"]

@@ -28,7 +28,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one data file, a column at a time, in constant memory. The layout is in docs/data-files.md. */
+/** Streams one data file, a column at a time, in constant memory. The layout is in docs/internals/data-files.md. */
 public final class DataFileWriter {
     private static final int OUTPUT_BUFFER_SIZE = 1 << 17;
     /** Blocks start on a cache line, so that no vector load spans two. */

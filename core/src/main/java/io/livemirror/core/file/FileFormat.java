@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The fixed-size structures of a data file, whose layout is in docs/data-files.md. The checksums form a tree from the
+ * The fixed-size structures of a data file, whose layout is in docs/internals/data-files.md. The checksums form a tree from the
  * trailer, so every byte that a reader uses is verified.
  */
 final class FileFormat {
