@@ -20,6 +20,9 @@ public final class QueryScheduler implements AutoCloseable {
     /** With fewer slots, short queries time out whenever other work, such as the JIT compiler, fills the cores. */
     private static final int MIN_FOREGROUND_SLOT_DIVISOR = 2;
 
+    /** A small node keeps these: with fewer, every short query waits for one that the OS has descheduled. */
+    private static final int MIN_FOREGROUND_SLOT_COUNT = 4;
+
     private static final int MIN_BACKGROUND_SLOT_DIVISOR = 4;
     /** Less replay than this needs no idle core. Throttling for it would only make nodes that share a machine yield to each other's scans. */
     private static final double MIN_PROTECTED_REPLAY_CORES = 0.05;
@@ -58,7 +61,8 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        foreground = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR), this::startThread);
+        int minForegroundCount = Math.max(MIN_FOREGROUND_SLOT_COUNT, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR));
+        foreground = new SlotPool(slotCount, Math.min(slotCount, minForegroundCount), this::startThread);
         background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_BACKGROUND_SLOT_DIVISOR), this::startThread);
         suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);
         threadStarter.prestartCoreThread();
