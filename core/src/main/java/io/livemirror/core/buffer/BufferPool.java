@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ public final class BufferPool {
     private static final int MIN_SEGMENT_BYTES = 16 << 10;
     /** Enough for every appender, and for the reads in progress. */
     private static final int MIN_SEGMENT_COUNT = 16;
+
+    /** The threads of a parallel scan would otherwise all wait for the one that compacts a large segment. */
+    private static final int COLUMN_APPENDER_COUNT = 4;
 
     private static final int TARGET_SEGMENT_COUNT = 256;
     private static final int SAMPLE_COUNT = 8;
@@ -62,8 +66,20 @@ public final class BufferPool {
         /** Replay never waits for the lock of a thread with a lower priority that is sweeping. */
         final Appender replayAppender = new Appender();
 
-        final Appender otherAppender = new Appender();
+        final List<Appender> otherAppenders;
         volatile boolean isEvicting;
+
+        RegionState(int otherAppenderCount) {
+            otherAppenders = Stream.generate(Appender::new).limit(otherAppenderCount).toList();
+        }
+
+        Appender chooseAppender() {
+            return IoClass.getCurrent() == IoClass.REPLAY ? replayAppender : otherAppenders.get(Math.floorMod(Thread.currentThread().threadId(), otherAppenders.size()));
+        }
+
+        List<Appender> listAppenders() {
+            return Stream.concat(Stream.of(replayAppender), otherAppenders.stream()).toList();
+        }
     }
 
     private static final class Appender {
@@ -78,7 +94,8 @@ public final class BufferPool {
                 Long.highestOneBit(maxBytes / TARGET_SEGMENT_COUNT), MIN_SEGMENT_BYTES, NativeMemory.HUGE_PAGE_BYTES);
         queues = new SegmentQueues(segmentBytes, Math.max(maxBytes, MIN_SEGMENT_COUNT * segmentBytes));
         for (Region region : Region.values()) {
-            states.put(region, new RegionState());
+            boolean isStriped = region == Region.COLUMNS && segmentBytes == NativeMemory.HUGE_PAGE_BYTES;
+ states.put(region, new RegionState(isStriped ? COLUMN_APPENDER_COUNT : 1));
         }
     }
 
@@ -135,8 +152,7 @@ public final class BufferPool {
     }
 
     private @Nullable BufferAllocation tryAppend(Region region, long byteCount) {
-        RegionState state = getState(region);
-        Appender appender = IoClass.getCurrent() == IoClass.REPLAY ? state.replayAppender : state.otherAppender;
+        Appender appender = getState(region).chooseAppender();
         synchronized (appender) {
             if (appender.segment != null && appender.segment.getFreeBytes() < PoolSegment.alignSize(byteCount)) {
                 appender.segment.removeUser();
@@ -294,7 +310,7 @@ public final class BufferPool {
     /** Evicts every buffer that is not in use. */
     public void evictAllBuffers() {
         states.forEach((region, state) -> {
-            for (Appender appender : List.of(state.replayAppender, state.otherAppender)) {
+            for (Appender appender : state.listAppenders()) {
                 synchronized (appender) {
                     if (appender.segment != null) {
                         appender.segment.removeUser();
