@@ -15,15 +15,20 @@ import io.livemirror.storage.SourceStore;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs each {@link CacheRefresh} when it is due, at low priority and at the replicas' applied watermarks. */
-record CacheRefresher(ServingStores stores, ScheduledExecutorService timer) {
+record CacheRefresher(ServingStores stores, ScheduledExecutorService timer, AtomicInteger runningCount) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CacheRefresher.class);
     /** A refresh is not analyzed, so no plan node receives its counters. */
     private static final PlanNode NO_PLAN = new PlanNode.Values(List.of(), List.of());
+
+    CacheRefresher(ServingStores stores, ScheduledExecutorService timer) {
+        this(stores, timer, new AtomicInteger());
+    }
 
     void scheduleRefreshes(QueryNode node, CacheRefresh refresh, List<FragmentAssignment.Source> standbySources) {
         if (refresh.isWorthwhile()) {
@@ -43,9 +48,11 @@ record CacheRefresher(ServingStores stores, ScheduledExecutorService timer) {
     }
 
     private void startRefresh(QueryNode node, CacheRefresh refresh) {
-        if (refresh.isObsolete()) {
+        // On a saturated node refreshes accumulate, each with a thread and possibly a lock that a query needs.
+        if (refresh.isObsolete() || runningCount.get() >= node.scheduler().getSlotCount()) {
             return;
         }
+        runningCount.incrementAndGet();
         QueryTask task = node.scheduler().createTask(true);
         task.startInBackground(() -> {
             QueryRuntime runtime = node.createRuntime(
@@ -55,6 +62,8 @@ record CacheRefresher(ServingStores stores, ScheduledExecutorService timer) {
             } catch (LivemirrorException e) {
                 // The query's next run reports the error if it persists.
                 LOGGER.debug("A refresh of the aggregate cache failed: {}", e.getMessage());
+            } finally {
+                runningCount.decrementAndGet();
             }
         });
     }
