@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.storage.TableHistory;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class CacheRefresh {
     /** Lets the query itself end first. */
     private static final long STANDBY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A hedge scans this many rows in a few milliseconds, so partials of fewer standby rows are not worth their corrections. */
+    private static final long MIN_STANDBY_ROW_COUNT = 1 << 22;
+
+    private static final int MAX_SMALL_SOURCE_GROUP_COUNT = 128;
 
     private final ScanAggregate aggregate;
     private final AggregateCache.Query query;
@@ -73,8 +79,17 @@ public final class CacheRefresh {
         SharedPartial shared = query.findSharedPartial();
         if (shared != null) {
             shared.refreshSource(aggregate, source, context);
-        } else {
+        } else if (standbyNumber == 0 || !isSmallSource(source)) {
             new CachedScan(aggregate, query, List.of(source), context).updatePartials(this::isObsolete);
         }
+    }
+
+    private boolean isSmallSource(PinnedSource source) {
+        TableHistory history =
+                source.pin().findHistory(aggregate.shape().scan().table().id());
+        return history != null
+                && history.countRowGroups(0, history.getEndRowId()) <= MAX_SMALL_SOURCE_GROUP_COUNT
+                && new CachedPartial(history.getFloorRowId(), Long.MAX_VALUE).countStoredRows(history)
+                        < MIN_STANDBY_ROW_COUNT / sourceNamesById.size();
     }
 }

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,6 +226,23 @@ class AggregateCacheTest {
         assertThat(refresh.isObsolete()).isTrue();
         assertThat(lastContext.getCounter("Rows scanned")).isBetween(30L, 50L);
         assertThat(formatRows(merger.finishInput(), node)).isEqualTo(scanRows(node, sources));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0", "1000, 5000"})
+    void standbySourcesAreRefreshedOnlyIfTheyHaveManyRows(int sourceCount, long expectedScannedRowCount) {
+        AggregateCache cache = new AggregateCache(1 << 28, Clock.SYSTEM);
+        ScanAggregate aggregate =
+                ScanAggregate.tryCreate(createAggregate(null, List.of(2), CALLS.subList(0, 3)), EvaluationContext.UTC);
+        cache.findQuery(aggregate);
+        CacheRefresh standby = new CacheRefresh(aggregate, cache.findQuery(aggregate), List.of())
+                .claimStandbyRefresh(IntStream.range(0, sourceCount)
+                        .boxed()
+                        .collect(Collectors.toMap(id -> id, id -> "source" + id)));
+        ModelTable table = new ModelTable(6);
+        ThreadedContext context = new ThreadedContext(1 << 30, directory);
+        standby.refreshSource(table.pinSource(1, table.commitChanges(5000, 0)), context);
+        assertThat(context.getCounter("Rows scanned")).isEqualTo(expectedScannedRowCount);
     }
 
     @Test
