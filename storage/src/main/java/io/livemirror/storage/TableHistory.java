@@ -50,6 +50,12 @@ public interface TableHistory {
     boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor);
 
     /**
+     * Returns the unordered indexes of the rows of one of {@link #listSpans} that were deleted after {@code afterTimestamp} and
+     * up to the snapshot. It omits those that the row group no longer records, which {@link #tryVisitDeletions} may still have.
+     */
+    int[] listRecentlyDeletedRows(Span span, long afterTimestamp);
+
+    /**
      * Asks that the deletions after {@code timestamp}, and their rows, be kept for a few seconds if memory allows. It
      * replaces the previous request of {@code owner}.
      */

@@ -70,15 +70,19 @@ public final class BufferPool {
         volatile boolean isEvicting;
 
         RegionState(int otherAppenderCount) {
-            otherAppenders = Stream.generate(Appender::new).limit(otherAppenderCount).toList();
+            otherAppenders =
+                    Stream.generate(Appender::new).limit(otherAppenderCount).toList();
         }
 
         Appender chooseAppender() {
-            return IoClass.getCurrent() == IoClass.REPLAY ? replayAppender : otherAppenders.get(Math.floorMod(Thread.currentThread().threadId(), otherAppenders.size()));
+            return IoClass.getCurrent() == IoClass.REPLAY
+                    ? replayAppender
+                    : otherAppenders.get(Math.floorMod(Thread.currentThread().threadId(), otherAppenders.size()));
         }
 
         List<Appender> listAppenders() {
-            return Stream.concat(Stream.of(replayAppender), otherAppenders.stream()).toList();
+            return Stream.concat(Stream.of(replayAppender), otherAppenders.stream())
+                    .toList();
         }
     }
 
@@ -95,7 +99,7 @@ public final class BufferPool {
         queues = new SegmentQueues(segmentBytes, Math.max(maxBytes, MIN_SEGMENT_COUNT * segmentBytes));
         for (Region region : Region.values()) {
             boolean isStriped = region == Region.COLUMNS && segmentBytes == NativeMemory.HUGE_PAGE_BYTES;
- states.put(region, new RegionState(isStriped ? COLUMN_APPENDER_COUNT : 1));
+            states.put(region, new RegionState(isStriped ? COLUMN_APPENDER_COUNT : 1));
         }
     }
 

@@ -7,10 +7,13 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and sorts the deleted row ids of one source once for all partials of one run of a query. Thread-safe. */
+/** Reads the deleted row ids of one source once for all partials of one run of a query. Thread-safe. */
 final class DeletedRowIds {
     /** Most deleted rows are recent, and a bitmap of this many bits per row orders those faster than a sort. */
     private static final int RECENT_IDS_PER_ROW = 128;
+
+    /** After this many passes over the ids, a source with many partials sorts them. */
+    private static final int MAX_LINEAR_SEARCH_COUNT = 48;
 
     private static final int MAX_ROW_COUNT = 1 << 20;
 
@@ -19,11 +22,73 @@ final class DeletedRowIds {
     private long[] rowIds = {};
     private int count;
 
-    /** The first {@code count} of {@code rowIds} are the ascending ids below {@code endRowId} that were deleted in it. */
-    record Interval(long afterTimestamp, long throughTimestamp, long endRowId, long[] rowIds, int count) {
-        int countRowsBefore(long rowId) {
-            int index = Arrays.binarySearch(rowIds, 0, count, rowId);
-            return index < 0 ? -index - 1 : index;
+    /** The first {@code count} of {@code rowIds} are the ids below {@code endRowId} that were deleted in it. They are sorted on demand. */
+    static final class Interval {
+        private final long afterTimestamp;
+        private final long throughTimestamp;
+        private final long endRowId;
+        private final long[] rowIds;
+        private final int count;
+        private int linearSearchCount;
+        private boolean isSorted;
+
+        private Interval(long afterTimestamp, long throughTimestamp, long endRowId, long[] rowIds, int count) {
+            this.afterTimestamp = afterTimestamp;
+            this.throughTimestamp = throughTimestamp;
+            this.endRowId = endRowId;
+            this.rowIds = rowIds;
+            this.count = count;
+        }
+
+        synchronized int countRowsBefore(long rowId) {
+            if (rowId >= endRowId) {
+                return count;
+            }
+            if (!isSorted && ++linearSearchCount > MAX_LINEAR_SEARCH_COUNT) {
+                sortRowIds();
+            }
+            if (isSorted) {
+                int index = Arrays.binarySearch(rowIds, 0, count, rowId);
+                return index < 0 ? -index - 1 : index;
+            }
+            long smallerCount = 0;
+            for (int index = 0; index < count; index++) {
+                smallerCount += (rowIds[index] - rowId) >>> 63;
+            }
+            return (int) smallerCount;
+        }
+
+        synchronized long[] copySortedRowIds(int from, int to) {
+            if (!isSorted) {
+                sortRowIds();
+            }
+            return Arrays.copyOfRange(rowIds, from, to);
+        }
+
+        private void sortRowIds() {
+            isSorted = true;
+            long firstRecentRowId = Math.max(0, endRowId - (long) RECENT_IDS_PER_ROW * count);
+            long[] words = new long[(int) Math.ceilDiv(endRowId - firstRecentRowId, Long.SIZE)];
+            PairArray olderRowIds = new PairArray(count / 8);
+            for (int index = 0; index < count; index++) {
+                long offset = rowIds[index] - firstRecentRowId;
+                if (offset < 0) {
+                    olderRowIds.addPair(rowIds[index], 0);
+                } else {
+                    words[(int) (offset >>> 6)] |= 1L << offset;
+                }
+            }
+            olderRowIds.sortByKey();
+            int sortedCount = 0;
+            for (; sortedCount < olderRowIds.getSize(); sortedCount++) {
+                rowIds[sortedCount] = olderRowIds.getKey(sortedCount);
+            }
+            for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+                for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+                    rowIds[sortedCount++] =
+                            firstRecentRowId + (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+                }
+            }
         }
     }
 
@@ -51,7 +116,6 @@ final class DeletedRowIds {
         if (!isKept || count == MAX_ROW_COUNT - 1) {
             return null;
         }
-        sortRowIds(endRowId);
         intervals.add(new Interval(afterTimestamp, throughTimestamp, endRowId, rowIds, count));
         return intervals.getLast();
     }
@@ -63,30 +127,5 @@ final class DeletedRowIds {
         }
         rowIds[count] = rowId;
         count = Math.min(MAX_ROW_COUNT - 1, count + (int) ((rowId - endRowId) >>> 63));
-    }
-
-    private void sortRowIds(long endRowId) {
-        long firstRecentRowId = Math.max(0, endRowId - (long) RECENT_IDS_PER_ROW * count);
-        long[] words = new long[(int) Math.ceilDiv(endRowId - firstRecentRowId, Long.SIZE)];
-        PairArray olderRowIds = new PairArray(count / 8);
-        for (int index = 0; index < count; index++) {
-            long offset = rowIds[index] - firstRecentRowId;
-            if (offset < 0) {
-                olderRowIds.addPair(rowIds[index], 0);
-            } else {
-                words[(int) (offset >>> 6)] |= 1L << offset;
-            }
-        }
-        olderRowIds.sortByKey();
-        int sortedCount = 0;
-        for (; sortedCount < olderRowIds.getSize(); sortedCount++) {
-            rowIds[sortedCount] = olderRowIds.getKey(sortedCount);
-        }
-        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-            for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-                rowIds[sortedCount++] =
-                        firstRecentRowId + (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
-            }
-        }
     }
 }

@@ -2,7 +2,6 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.scan.ColumnRange;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param pruned are below the first row that the partial has counted, so that usually only their number matters
  */
 record DeletedRows(Part pruned, Part unpruned) {
+    /** In a range with more row groups, visiting each costs more than sorting the deleted rows' ids. */
+    private static final int MAX_VISITED_GROUP_COUNT = 128;
 
     /** The deletions in ({@code afterTimestamp}, {@code throughTimestamp}] of a range of ids, divided at {@code boundary}. */
     record Request(long afterTimestamp, long throughTimestamp, long firstRowId, long boundary, long endRowId) {}
@@ -55,16 +56,23 @@ record DeletedRows(Part pruned, Part unpruned) {
         return interval == null
                 ? null
                 : new DeletedRows(
-                        slicePart(rows, interval, request.firstRowId, request.boundary),
-                        slicePart(rows, interval, request.boundary, request.endRowId));
+                        slicePart(rows, request, interval, request.firstRowId, request.boundary),
+                        slicePart(rows, request, interval, request.boundary, request.endRowId));
     }
 
     private static Part slicePart(
-            ListedRowScanner rows, DeletedRowIds.Interval interval, long firstRowId, long endRowId) {
+            ListedRowScanner rows, Request request, DeletedRowIds.Interval interval, long firstRowId, long endRowId) {
         int from = interval.countRowsBefore(firstRowId);
         int to = interval.countRowsBefore(endRowId);
+        boolean visitsGroups = request.throughTimestamp == rows.source().pin().getTimestamp()
+                && from < to
+                && rows.history().countRowGroups(firstRowId, endRowId) <= Math.min(MAX_VISITED_GROUP_COUNT, to - from);
         return new Part(
                 to - from,
-                (ranges, sink) -> rows.tryScanRows(Arrays.copyOfRange(interval.rowIds(), from, to), ranges, sink));
+                (ranges, sink) -> from == to
+                        || (visitsGroups
+                                && rows.tryScanRecentlyDeletedRows(
+                                        request.afterTimestamp, firstRowId, endRowId, to - from, ranges, sink))
+                        || rows.tryScanRows(interval.copySortedRowIds(from, to), ranges, sink));
     }
 }

@@ -67,6 +67,40 @@ record ListedRowScanner(TableScan scan, PinnedSource source, TableHistory histor
         });
     }
 
+    /**
+     * Like {@link #tryScanRows}, for the rows of a range of ids that were deleted after {@code afterTimestamp} and up to the
+     * snapshot. Their row groups know their indexes, which saves sorting and mapping ids. Returns false, without any output,
+     * unless the row groups still record all {@code expectedCount} of them.
+     */
+    boolean tryScanRecentlyDeletedRows(
+            long afterTimestamp,
+            long firstRowId,
+            long endRowId,
+            int expectedCount,
+            List<ColumnRange> ranges,
+            BatchSink sink) {
+        List<TableHistory.Span> spans = history.listSpans(firstRowId, endRowId);
+        int[][] rowsBySpan = new int[spans.size()][];
+        int foundCount = 0;
+        for (int index = 0; index < rowsBySpan.length; index++) {
+            rowsBySpan[index] = history.listRecentlyDeletedRows(spans.get(index), afterTimestamp);
+            foundCount += rowsBySpan[index].length;
+        }
+        if (foundCount != expectedCount) {
+            return false;
+        }
+        for (int index = 0; index < rowsBySpan.length; index++) {
+            if (rowsBySpan[index].length > 0) {
+                TableHistory.Span span = spans.get(index);
+                try (RowGroupReader reader = span.view().openReader()) {
+                    scanner.scanListedRows(
+                            openColumns(reader, span.toRow()), ranges, rowsBySpan[index], span.toRow(), sink);
+                }
+            }
+        }
+        return true;
+    }
+
     /** Selects the rows of a range of ids that were deleted in ({@code afterTimestamp}, {@code throughTimestamp}]. */
     static List<Selection> selectDeletedRows(
             List<DeletedRowCache.Chunk> chunks,

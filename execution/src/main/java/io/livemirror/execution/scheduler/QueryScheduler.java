@@ -61,7 +61,8 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        int minForegroundCount = Math.max(MIN_FOREGROUND_SLOT_COUNT, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR));
+        int minForegroundCount =
+                Math.max(MIN_FOREGROUND_SLOT_COUNT, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR));
         foreground = new SlotPool(slotCount, Math.min(slotCount, minForegroundCount), this::startThread);
         background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_BACKGROUND_SLOT_DIVISOR), this::startThread);
         suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);

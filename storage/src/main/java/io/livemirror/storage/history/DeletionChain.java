@@ -51,6 +51,13 @@ public final class DeletionChain extends HistoryLog {
         }
     }
 
+    /** Returns the rows that were deleted in ({@code afterTimestamp}, {@code throughTimestamp}], except trimmed ones. */
+    public int[] listUntrimmedRows(long afterTimestamp, long throughTimestamp) {
+        try (HistorySnapshot entries = openSnapshot()) {
+            return listRows(entries, afterTimestamp, throughTimestamp);
+        }
+    }
+
     /**
      * Drops entries at or below {@code timestamp}, and the sets that no pin needs.
      *

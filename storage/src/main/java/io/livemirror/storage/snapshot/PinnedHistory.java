@@ -107,6 +107,19 @@ final class PinnedHistory implements TableHistory {
         return true;
     }
 
+    @Override
+    public int[] listRecentlyDeletedRows(Span span, long afterTimestamp) {
+        int[] rowIndexes =
+                ((PinnedRowGroup) span.view()).group().getChain().listUntrimmedRows(afterTimestamp, pin.getTimestamp());
+        int count = 0;
+        for (int rowIndex : rowIndexes) {
+            if (rowIndex >= span.fromRow() && rowIndex < span.toRow()) {
+                rowIndexes[count++] = rowIndex;
+            }
+        }
+        return count == rowIndexes.length ? rowIndexes : Arrays.copyOf(rowIndexes, count);
+    }
+
     private int visitUnpinnedGroup(long[] rowIds, int position, RowVisitor visitor) {
         for (RowGroup replaced : table.changes().findReplacedGroups(rowIds[position])) {
             int count = visitGroup(replaced, rowIds, position, visitor);
