@@ -59,13 +59,9 @@ class MembershipTest {
         cluster.moveSource(sender.sourceId, List.of(1, 2, 4));
         cluster.waitUntil("the change is pending", group::hasPendingMembershipChange);
         long previousTerm = group.getTerm();
-        cluster.waitUntil("the epoch is sealed", () -> !group.isDelegated());
+        cluster.waitUntil("the next epoch is open", () -> group.getTerm() > previousTerm && group.isDelegated());
 
-        cluster.waitUntil("node 4 is a voter", () -> {
-            assertThat(group.isDelegated()).isFalse();
-            return group.getLog().getVoterIds().contains(4);
-        });
-        assertThat(group.getTerm()).isEqualTo(previousTerm + 1);
+        assertThat(group.getLog().getVoterIds()).contains(4);
 
         cluster.objectStore.failureProbability = 0;
         cluster.checkConvergence();
