@@ -1,7 +1,7 @@
 package io.livemirror.session;
 
+import io.livemirror.core.batch.BatchStream;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchStream;
 import io.livemirror.sql.relation.Relation.Column;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;

@@ -1,6 +1,7 @@
 package io.livemirror.storage;
 
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.storage.memory.MemoryUsage;
 import io.livemirror.storage.object.DroppedSources;
 import io.livemirror.storage.object.ObjectReferences;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
+import io.livemirror.storage.memory.MemoryUsage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

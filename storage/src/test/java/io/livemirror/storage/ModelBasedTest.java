@@ -14,6 +14,7 @@ import io.livemirror.storage.fixture.RandomChanges;
 import io.livemirror.storage.fixture.SnapshotReader;
 import io.livemirror.storage.fixture.TestReplica;
 import io.livemirror.storage.fixture.TestSource;
+import io.livemirror.storage.memory.MemoryUsage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;

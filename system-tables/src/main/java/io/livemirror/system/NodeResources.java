@@ -2,7 +2,7 @@ package io.livemirror.system;
 
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceStatus;
-import io.livemirror.storage.MemoryUsage;
+import io.livemirror.storage.memory.MemoryUsage;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -2,8 +2,8 @@ package io.livemirror.system;
 
 import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
 import io.livemirror.cluster.source.pin.PinStatus;
-import io.livemirror.storage.MemoryUsage;
 import io.livemirror.storage.TableStatistics;
+import io.livemirror.storage.memory.MemoryUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

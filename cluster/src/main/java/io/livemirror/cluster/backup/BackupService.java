@@ -5,7 +5,7 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.source.CheckpointReport;
-import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;

@@ -2,8 +2,8 @@ package io.livemirror.cluster.placement;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.livemirror.cluster.source.ReplicaStatus;
-import io.livemirror.cluster.source.SourceNode;
 import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.cluster.source.host.SourceNode;
 import io.livemirror.storage.SourceStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;

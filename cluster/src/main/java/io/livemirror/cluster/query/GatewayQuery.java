@@ -2,12 +2,12 @@ package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.GatewayServices;
 import io.livemirror.execution.executor.PlanExecutor;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.recovery;
 
-import io.livemirror.cluster.source.MemberReport;
 import io.livemirror.cluster.source.RecoveryOrder;
+import io.livemirror.cluster.source.host.MemberReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

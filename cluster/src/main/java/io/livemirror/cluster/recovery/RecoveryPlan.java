@@ -2,10 +2,10 @@ package io.livemirror.cluster.recovery;
 
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.source.MemberReport;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.cluster.source.host.MemberReport;
 import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;

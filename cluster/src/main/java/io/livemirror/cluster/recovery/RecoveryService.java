@@ -1,10 +1,10 @@
 package io.livemirror.cluster.recovery;
 
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.source.MemberReport;
 import io.livemirror.cluster.source.RecoveryOrder;
-import io.livemirror.cluster.source.SourceHost;
-import io.livemirror.cluster.source.SourceNode;
+import io.livemirror.cluster.source.host.MemberReport;
+import io.livemirror.cluster.source.host.SourceHost;
+import io.livemirror.cluster.source.host.SourceNode;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.time.Duration;

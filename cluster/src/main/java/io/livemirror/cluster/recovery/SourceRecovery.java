@@ -7,7 +7,7 @@ import io.livemirror.cluster.catalog.ClusterIdentity;
 import io.livemirror.cluster.catalog.InitialPlacement;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.source.MemberReport;
+import io.livemirror.cluster.source.host.MemberReport;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;

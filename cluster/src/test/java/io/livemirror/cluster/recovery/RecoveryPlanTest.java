@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.source.MemberReport;
+import io.livemirror.cluster.source.host.MemberReport;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

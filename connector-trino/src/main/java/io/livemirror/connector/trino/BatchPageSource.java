@@ -1,9 +1,9 @@
 package io.livemirror.connector.trino;
 
+import io.livemirror.core.batch.BatchStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchStream;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;

@@ -1,6 +1,7 @@
 package io.livemirror.core.encoding;
 
 import io.livemirror.core.encoding.BlockEncoder.EncodedBlock;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;

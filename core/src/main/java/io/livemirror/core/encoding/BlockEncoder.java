@@ -1,6 +1,7 @@
 package io.livemirror.core.encoding;
 
 import io.livemirror.core.encoding.BlockHeader.Encoding;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.PhysicalType;

@@ -1,5 +1,7 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.ByteArrays;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.vector.BytesVector;
 import java.lang.foreign.MemorySegment;
 

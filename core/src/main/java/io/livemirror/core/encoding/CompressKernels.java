@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.Layouts;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.Layouts;
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;

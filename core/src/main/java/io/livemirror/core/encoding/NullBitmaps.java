@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.Layouts;
 import java.lang.foreign.MemorySegment;
 
 /** Operations on the bitmap of null rows at the start of an encoded block. */

@@ -1,5 +1,7 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.ByteArrays;
+import io.livemirror.core.memory.Layouts;
 import java.lang.foreign.MemorySegment;
 
 /** Scalar access to the values of packed blocks. */

@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;

@@ -1,5 +1,6 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Utf8;
 import java.nio.charset.StandardCharsets;

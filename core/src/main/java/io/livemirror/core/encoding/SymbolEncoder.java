@@ -4,6 +4,7 @@ import static io.livemirror.core.encoding.SymbolTable.ESCAPE;
 import static io.livemirror.core.encoding.SymbolTable.LENGTH_SHIFT;
 import static io.livemirror.core.encoding.SymbolTable.MAX_SYMBOL_LENGTH;
 
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.BytesVector;
 import java.util.ArrayList;
 import java.util.Arrays;

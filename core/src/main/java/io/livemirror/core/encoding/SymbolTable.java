@@ -1,5 +1,7 @@
 package io.livemirror.core.encoding;
 
+import io.livemirror.core.memory.ByteArrays;
+import io.livemirror.core.memory.Layouts;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package io.livemirror.core.file;
 
-import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

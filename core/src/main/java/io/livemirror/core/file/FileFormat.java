@@ -3,7 +3,7 @@ package io.livemirror.core.file;
 import io.livemirror.core.encoding.BlockHeader;
 import io.livemirror.core.encoding.BlockHeader.Encoding;
 import io.livemirror.core.encoding.ColumnStatistics;
-import io.livemirror.core.encoding.Layouts;
+import io.livemirror.core.memory.Layouts;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

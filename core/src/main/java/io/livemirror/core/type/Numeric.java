@@ -1,8 +1,8 @@
 package io.livemirror.core.type;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.math.BigDecimal;

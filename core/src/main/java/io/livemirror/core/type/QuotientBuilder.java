@@ -1,8 +1,7 @@
 package io.livemirror.core.type;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.VectorBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a vector of the results of {@link Numeric#divide}, computed with 128-bit integers where they suffice. */

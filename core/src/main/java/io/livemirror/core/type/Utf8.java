@@ -1,12 +1,12 @@
 package io.livemirror.core.type;
 
-import static io.livemirror.core.encoding.ByteArrays.HIGH_BITS;
-import static io.livemirror.core.encoding.ByteArrays.LOW_BITS;
+import static io.livemirror.core.memory.ByteArrays.HIGH_BITS;
+import static io.livemirror.core.memory.ByteArrays.LOW_BITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.ByteArrays;
 import java.util.function.IntUnaryOperator;
 
 /** Checks and measures UTF-8 without decoding it. */

@@ -2,7 +2,7 @@ package io.livemirror.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;

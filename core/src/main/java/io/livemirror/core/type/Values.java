@@ -30,6 +30,16 @@ public final class Values {
 
     private Values() {}
 
+    public static ColumnVector createNulls(DataType type, int rowCount) {
+        boolean[] nulls = new boolean[rowCount];
+        Arrays.fill(nulls, true);
+        if (type.getPhysicalType() == PhysicalType.LONG) {
+            return new LongVector(new long[rowCount], nulls, type.scale());
+        }
+        int[] zeros = new int[rowCount];
+        return new BytesVector(new byte[0], zeros, zeros, nulls);
+    }
+
     /** Receives a byte string without a copy. */
     @FunctionalInterface
     public interface SliceFunction<T> {

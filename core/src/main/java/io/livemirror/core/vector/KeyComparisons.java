@@ -1,6 +1,6 @@
 package io.livemirror.core.vector;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 
 /** Compares keys by representation: longs as signed values, and byte strings as unsigned bytes. */
 public final class KeyComparisons {

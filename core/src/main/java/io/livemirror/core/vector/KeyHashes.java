@@ -1,6 +1,6 @@
 package io.livemirror.core.vector;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import java.util.Arrays;
 
 /**

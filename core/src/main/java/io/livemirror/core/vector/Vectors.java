@@ -1,8 +1,6 @@
 package io.livemirror.core.vector;
 
-import io.livemirror.core.encoding.ByteArrays;
-import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.memory.ByteArrays;
 import java.util.Arrays;
 
 /** Conversions between vector representations, and constant vectors. */
@@ -12,16 +10,6 @@ public final class Vectors {
     /** Returns the byte strings of a {@link BytesVector} or a {@link DictionaryVector}. The bytes are shared. */
     public static BytesVector toBytes(ColumnVector vector, int rowCount) {
         return vector instanceof DictionaryVector codes ? codes.flatten(rowCount) : (BytesVector) vector;
-    }
-
-    public static ColumnVector createNulls(DataType type, int rowCount) {
-        boolean[] nulls = new boolean[rowCount];
-        Arrays.fill(nulls, true);
-        if (type.getPhysicalType() == PhysicalType.LONG) {
-            return new LongVector(new long[rowCount], nulls, type.scale());
-        }
-        int[] zeros = new int[rowCount];
-        return new BytesVector(new byte[0], zeros, zeros, nulls);
     }
 
     public static LongVector repeatLong(long value, int count) {
@@ -51,7 +39,7 @@ public final class Vectors {
      *
      * @param lengths from {@code lengthOffset} on, the values' lengths, with 0 for a null
      */
-    static int copyValues(
+    public static int copyValues(
             BytesVector source, int[] lengths, int lengthOffset, int count, byte[] target, int targetStart) {
         // Adjacent values are copied together.
         byte[] data = source.data();

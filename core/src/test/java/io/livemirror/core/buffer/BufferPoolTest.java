@@ -3,12 +3,12 @@ package io.livemirror.core.buffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.PagedRange;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

@@ -2,6 +2,7 @@ package io.livemirror.core.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.Values;

@@ -45,7 +45,9 @@ public final class Aggregations {
         if (query == null || cached == null) {
             return null;
         }
-        context.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
+        if (context instanceof CacheRefresh.Scheduler scheduler) {
+            scheduler.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
+        }
 
         return tryRunCached(node, query, cached, sources, context);
     }

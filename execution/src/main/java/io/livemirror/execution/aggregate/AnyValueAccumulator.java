@@ -1,8 +1,8 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.VectorBuilder;
 
 /** Keeps the first non-null value of each group. Later rows of a group cost one array read. */
 final class AnyValueAccumulator implements Accumulator {

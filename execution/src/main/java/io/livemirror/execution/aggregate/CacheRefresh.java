@@ -23,6 +23,11 @@ public final class CacheRefresh {
 
     private static final int MAX_SMALL_SOURCE_GROUP_COUNT = 128;
 
+    /** A context that can run a refresh after its delay. It may decline one. */
+    public interface Scheduler {
+        void scheduleCacheRefresh(CacheRefresh refresh);
+    }
+
     private final ScanAggregate aggregate;
     private final AggregateCache.Query query;
     private final AggregateCache.Run run;

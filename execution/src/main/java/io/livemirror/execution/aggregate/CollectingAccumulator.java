@@ -1,10 +1,10 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.sort.RowSorter;

@@ -3,10 +3,10 @@ package io.livemirror.execution.aggregate;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.VectorBuilder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.HashSlots;
 import io.livemirror.core.encoding.NullFlags;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;

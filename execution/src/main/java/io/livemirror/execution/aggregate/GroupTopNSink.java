@@ -1,9 +1,9 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;

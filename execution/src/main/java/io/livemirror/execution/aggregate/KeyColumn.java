@@ -7,12 +7,13 @@ import io.livemirror.core.type.NumericVectors;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.type.Values;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -160,7 +161,7 @@ final class KeyColumn {
             return new LongVector(Arrays.copyOfRange(groupKeys, firstGroupId, end), nulls, type.scale());
         }
         if (interner.getSize() == 0) {
-            return Vectors.createNulls(type, count);
+            return Values.createNulls(type, count);
         }
         int[] codes = new int[count];
         boolean[] nulls = null;

@@ -1,12 +1,12 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
 import java.util.stream.IntStream;

@@ -1,18 +1,18 @@
 package io.livemirror.execution.exchange;
 
+import io.livemirror.core.batch.TransferBuffer;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.TransferBuffer;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
-import io.livemirror.execution.operator.join.KeySet;
 import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNodes;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package io.livemirror.execution.executor;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.RowBuffer;
-import io.livemirror.execution.operator.join.KeySet;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Broadcast;
 import io.livemirror.execution.plan.PlanNode.CteScan;

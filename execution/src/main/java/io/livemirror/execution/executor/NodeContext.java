@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /** The context of one run of one plan node. Closing it releases the node's memory and spill files. */
-public final class NodeContext implements OperatorContext, AutoCloseable {
+public final class NodeContext implements OperatorContext, CacheRefresh.Scheduler, AutoCloseable {
     /** More than the write buffers of a small, often updated table hold in dead rows. */
     private static final long MIN_PARALLEL_ROW_COUNT = 4 << 20;
 

@@ -1,8 +1,8 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.BatchSink;

@@ -1,8 +1,8 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.execution.aggregate.Aggregations;
 import io.livemirror.execution.aggregate.GroupTopNSink;
 import io.livemirror.execution.exchange.ExchangeOperator;

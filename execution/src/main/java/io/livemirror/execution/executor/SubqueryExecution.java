@@ -1,8 +1,9 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.Vectors;
@@ -128,7 +129,7 @@ final class SubqueryExecution extends StreamingSink {
                             batch,
                             row,
                             subqueryTypes.stream()
-                                    .map(type -> Vectors.createNulls(type, 1))
+                                    .map(type -> Values.createNulls(type, 1))
                                     .toArray(ColumnVector[]::new),
                             0);
                 }

@@ -1,6 +1,6 @@
 package io.livemirror.execution.expression;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.NumericVectors;

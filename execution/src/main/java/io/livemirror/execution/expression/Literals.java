@@ -61,7 +61,7 @@ public final class Literals {
         if (literal.isNull()) {
             return type.kind() == TypeKind.NUMERIC
                     ? Values.createVector(type, new Object[rowCount], rowCount)
-                    : Vectors.createNulls(type, rowCount);
+                    : Values.createNulls(type, rowCount);
         }
         if (type.getPhysicalType() == PhysicalType.LONG || type.kind() == TypeKind.NUMERIC) {
             return Vectors.repeatValue(

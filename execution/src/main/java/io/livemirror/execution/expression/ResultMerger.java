@@ -2,11 +2,11 @@ package io.livemirror.execution.expression;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.VectorBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.livemirror.execution.function;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.util.ULocale;
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;

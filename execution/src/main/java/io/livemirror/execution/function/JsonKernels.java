@@ -6,8 +6,8 @@ import static io.livemirror.execution.function.SliceKernels.getEnd;
 import static io.livemirror.execution.function.SliceKernels.getStart;
 import static io.livemirror.execution.function.SliceKernels.packSlice;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.SubstringSearch;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.ShapedArray;
 import io.livemirror.core.type.Values;

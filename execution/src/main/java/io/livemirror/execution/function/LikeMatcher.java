@@ -2,10 +2,10 @@ package io.livemirror.execution.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Utf8;

@@ -2,15 +2,15 @@ package io.livemirror.execution.function;
 
 import static io.livemirror.execution.function.SliceKernels.UNDECIDED;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueValidator;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
 
 /** Casts between numbers and their plain decimal text, without a string per row. */

@@ -2,11 +2,11 @@ package io.livemirror.execution.function;
 
 import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
 
 /** Builds kernels from functions that read the bytes of their first argument in place. The other arguments are constants. */

@@ -1,9 +1,9 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;

@@ -3,8 +3,8 @@ package io.livemirror.execution.function;
 import static io.livemirror.execution.function.SliceKernels.packSlice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.SubstringSearch;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.Utf8;
 import java.util.Arrays;
 import java.util.List;

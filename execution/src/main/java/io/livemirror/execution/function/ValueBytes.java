@@ -1,6 +1,6 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.BytesVector;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.livemirror.execution.memory;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.Dictionary;
 import io.livemirror.core.encoding.NullFlags;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;

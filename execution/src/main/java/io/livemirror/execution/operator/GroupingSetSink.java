@@ -1,6 +1,7 @@
 package io.livemirror.execution.operator;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.Vectors;
@@ -27,7 +28,7 @@ public final class GroupingSetSink extends StreamingSink {
                 int column = node.groupColumns().get(index);
                 added[index] = node.groupingSets().get(setIndex).contains(column)
                         ? batch.columns()[column]
-                        : Vectors.createNulls(inputTypes.get(column), batch.rowCount());
+                        : Values.createNulls(inputTypes.get(column), batch.rowCount());
             }
             added[groupColumnCount] = Vectors.repeatLong(setIndex, batch.rowCount());
             output.accept(batch.appendColumns(added));

@@ -1,6 +1,5 @@
 package io.livemirror.execution.operator;
 
-import io.livemirror.execution.aggregate.CacheRefresh;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
@@ -24,9 +23,6 @@ public interface OperatorContext {
     default long computeBatchBytes(long outputBytes) {
         return SplittingSink.TARGET_BATCH_BYTES;
     }
-
-    /** Asks the node to run {@code refresh} after its delay, which it may decline. */
-    default void scheduleCacheRefresh(CacheRefresh refresh) {}
 
     /**
      * Reads every morsel, in ascending order of their start, and returns when all are consumed. The calling thread

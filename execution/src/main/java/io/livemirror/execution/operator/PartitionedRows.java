@@ -1,8 +1,8 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.batch.TransferBuffer;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.TransferBuffer;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.NativeBuffer;
 import io.livemirror.execution.memory.NativeRows;

@@ -1,10 +1,10 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
 import java.util.ArrayList;

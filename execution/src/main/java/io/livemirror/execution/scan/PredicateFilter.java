@@ -11,10 +11,10 @@ import io.livemirror.core.encoding.PackedBlock;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
@@ -178,7 +178,7 @@ final class PredicateFilter {
     private @Nullable MatchTable computeTable(
             @Nullable Dictionary dictionary, long origin, ColumnVector values, int size) {
         try {
-            boolean matchesNull = filterVectors(new ColumnVector[] {Vectors.createNulls(types.getFirst(), 1)}, 1) == 1;
+            boolean matchesNull = filterVectors(new ColumnVector[] {Values.createNulls(types.getFirst(), 1)}, 1) == 1;
             int matchCount = filterVectors(new ColumnVector[] {values}, size);
             byte[] matches = new byte[size + Long.SIZE];
             for (int index = 0; index < matchCount; index++) {

@@ -1,5 +1,6 @@
 package io.livemirror.server.cli;
 
+import io.livemirror.server.error.ErrorMessages;
 import java.util.List;
 import java.util.ServiceLoader;
 import picocli.AutoComplete;

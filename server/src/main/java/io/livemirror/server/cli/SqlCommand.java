@@ -2,6 +2,7 @@ package io.livemirror.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.server.error.ErrorMessages;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;

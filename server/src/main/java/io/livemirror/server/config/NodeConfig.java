@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.source.SourceHostOptions;
+import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.DiskSpace;

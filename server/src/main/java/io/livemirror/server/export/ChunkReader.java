@@ -1,8 +1,8 @@
 package io.livemirror.server.export;
 
+import io.livemirror.core.batch.BatchStream;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

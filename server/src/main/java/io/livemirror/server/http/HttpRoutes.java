@@ -13,7 +13,7 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
-import io.livemirror.server.cli.ErrorMessages;
+import io.livemirror.server.error.ErrorMessages;
 import io.livemirror.server.security.Authenticator;
 import io.livemirror.session.ScriptOutcome;
 import io.livemirror.session.SqlService;

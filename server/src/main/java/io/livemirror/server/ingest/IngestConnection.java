@@ -6,7 +6,7 @@ import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.ScramExchange;

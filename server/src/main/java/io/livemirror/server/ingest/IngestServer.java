@@ -1,7 +1,7 @@
 package io.livemirror.server.ingest;
 
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.source.SourceHost;
+import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.transport.EventLoops;
 import io.livemirror.protocol.transport.Listeners;

@@ -2,9 +2,9 @@ package io.livemirror.server.node;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.libc.NativeAllocator;
-import io.livemirror.server.cli.ErrorMessages;
 import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
+import io.livemirror.server.error.ErrorMessages;
 import io.livemirror.storage.memory.HeapPages;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.livemirror.storage.index;
 
-import io.livemirror.core.encoding.ByteArrays;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.PhysicalType;

@@ -1,8 +1,8 @@
 package io.livemirror.storage.maintenance;
 
-import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.storage.history.HistoryChunk;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;

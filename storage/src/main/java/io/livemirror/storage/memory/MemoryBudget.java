@@ -2,7 +2,6 @@ package io.livemirror.storage.memory;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.memory.HeapShare;
-import io.livemirror.storage.MemoryUsage;
 import java.util.concurrent.Executor;
 
 /** The memory that all stores of a node share. Thread-safe. */

@@ -1,9 +1,9 @@
 package io.livemirror.storage.object;
 
-import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,7 +2,6 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.EncodedColumn;
-import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
@@ -12,6 +11,7 @@ import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.file.ScatteredReader;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.TypeKind;

@@ -1,7 +1,7 @@
 package io.livemirror.storage.rowgroup;
 
-import io.livemirror.core.encoding.Layouts;
 import io.livemirror.core.file.PagedRange;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.storage.memory.PageLoader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

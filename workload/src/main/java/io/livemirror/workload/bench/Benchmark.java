@@ -1,6 +1,6 @@
 package io.livemirror.workload.bench;
 
-import io.livemirror.server.cli.ErrorMessages;
+import io.livemirror.server.error.ErrorMessages;
 import io.livemirror.workload.driver.ChangeDriver;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.LoadRun;

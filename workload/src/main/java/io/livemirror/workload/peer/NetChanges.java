@@ -20,14 +20,14 @@ public final class NetChanges {
             .limit(WorkloadKind.DEFAULT.getTables().size())
             .toList();
 
-    void addChange(int sourceIndex, ChangeType type, Table table, long[] row) {
+    public void addChange(int sourceIndex, ChangeType type, Table table, long[] row) {
         Key key = new Key(sourceIndex, row[0], table.getKeyColumnCount() > 1 ? row[1] : 0);
         mergeChange(
                 table, key, new Change(sourceIndex, row.clone(), type == ChangeType.INSERT, type == ChangeType.DELETE));
     }
 
     /** Moves the changes of {@code later} into this batch. */
-    void drainChanges(NetChanges later) {
+    public void drainChanges(NetChanges later) {
         for (Table table : WorkloadKind.DEFAULT.getTables()) {
             later.changesByTable.get(table.ordinal()).forEach((key, change) -> mergeChange(table, key, change));
             later.changesByTable.get(table.ordinal()).clear();
@@ -38,7 +38,7 @@ public final class NetChanges {
         return changesByTable.get(table.ordinal()).values();
     }
 
-    int getChangeCount() {
+    public int getChangeCount() {
         return changesByTable.stream().mapToInt(Map::size).sum();
     }
 

@@ -7,7 +7,7 @@ import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.source.SourceHostOptions;
+import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;

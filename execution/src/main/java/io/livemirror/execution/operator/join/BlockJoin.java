@@ -1,6 +1,6 @@
 package io.livemirror.execution.operator.join;
 
-import io.livemirror.core.vector.BatchBuilder;
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;

@@ -1,7 +1,9 @@
 package io.livemirror.execution.operator.join;
 
 import io.livemirror.core.vector.KeyHashes;
+import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowRanges;
 import io.livemirror.execution.operator.ValueFilter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

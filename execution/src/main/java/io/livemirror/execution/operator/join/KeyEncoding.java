@@ -5,6 +5,7 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.ValueRange;
 import io.livemirror.execution.plan.JoinKey;
 import java.util.Arrays;
 import java.util.stream.IntStream;

@@ -1,9 +1,9 @@
 package io.livemirror.execution.operator.join;
 
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.StreamingSink;
@@ -160,7 +160,7 @@ final class ProbeSink extends StreamingSink {
                 column -> count == batch.rowCount()
                         ? batch.columns()[column]
                         : batch.columns()[column].select(rows, count),
-                column -> Vectors.createNulls(definition.rightTypes.get(column), count));
+                column -> Values.createNulls(definition.rightTypes.get(column), count));
     }
 
     private void outputMarkedRows(Batch batch) {

@@ -1,8 +1,8 @@
 package io.livemirror.execution.operator.join;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.memory.SpillFile;

@@ -1,7 +1,7 @@
 package io.livemirror.execution.operator.join;
 
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
@@ -46,7 +46,7 @@ final class TableProbe {
         if (count > 0) {
             sink.accept(definition.assembleOutput(
                     count,
-                    column -> Vectors.createNulls(definition.leftTypes.get(column), count),
+                    column -> Values.createNulls(definition.leftTypes.get(column), count),
                     column -> table.selectColumn(column, rows, count)));
         }
     }

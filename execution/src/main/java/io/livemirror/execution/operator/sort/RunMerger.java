@@ -1,7 +1,7 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;

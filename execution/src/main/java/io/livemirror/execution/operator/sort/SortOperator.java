@@ -1,11 +1,11 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.memory.MemoryReservation;

@@ -1,9 +1,9 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.execution.aggregate.Accumulator;
 import io.livemirror.execution.aggregate.Accumulators;
 import io.livemirror.execution.memory.MemoryReservation;

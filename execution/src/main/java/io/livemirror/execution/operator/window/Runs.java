@@ -1,6 +1,6 @@
 package io.livemirror.execution.operator.window;
 
-import io.livemirror.core.encoding.ByteArrays;
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;

@@ -1,9 +1,9 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.execution.memory.SpillFile;

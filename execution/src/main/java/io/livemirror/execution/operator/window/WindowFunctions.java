@@ -2,10 +2,10 @@ package io.livemirror.execution.operator.window;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.VectorBuilder;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.window.WindowRows.Page;
 import io.livemirror.execution.plan.WindowCall;

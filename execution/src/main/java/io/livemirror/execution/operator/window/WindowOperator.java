@@ -1,8 +1,8 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchBuilder;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.Vectors;

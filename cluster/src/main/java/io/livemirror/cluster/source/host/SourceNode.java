@@ -1,9 +1,17 @@
-package io.livemirror.cluster.source;
+package io.livemirror.cluster.source.host;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.CheckpointReport;
+import io.livemirror.cluster.source.IngestListener;
+import io.livemirror.cluster.source.IngestService;
+import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.source.RecoveryOrder;
+import io.livemirror.cluster.source.ReplicaStatus;
+import io.livemirror.cluster.source.SenderLink;
+import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.ingest.IncomingMessage;

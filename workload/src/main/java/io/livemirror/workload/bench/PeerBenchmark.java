@@ -1,7 +1,5 @@
-package io.livemirror.workload.peer;
+package io.livemirror.workload.bench;
 
-import io.livemirror.workload.bench.Report;
-import io.livemirror.workload.bench.TimeWindow;
 import io.livemirror.workload.driver.ChangeDriver;
 import io.livemirror.workload.driver.LoadRun;
 import io.livemirror.workload.driver.QueryDriver;
@@ -14,6 +12,8 @@ import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
 import io.livemirror.workload.model.WorkloadKind;
+import io.livemirror.workload.peer.Peer;
+import io.livemirror.workload.peer.PostgresPeer;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
 import io.livemirror.workload.query.WorkloadQuery;

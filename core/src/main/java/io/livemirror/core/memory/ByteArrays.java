@@ -1,4 +1,4 @@
-package io.livemirror.core.encoding;
+package io.livemirror.core.memory;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -36,11 +36,11 @@ public final class ByteArrays {
         LONGS.set(data, offset, value);
     }
 
-    static void putInt(byte[] data, int offset, int value) {
+    public static void putInt(byte[] data, int offset, int value) {
         INTS.set(data, offset, value);
     }
 
-    static void putShort(byte[] data, int offset, short value) {
+    public static void putShort(byte[] data, int offset, short value) {
         SHORTS.set(data, offset, value);
     }
 

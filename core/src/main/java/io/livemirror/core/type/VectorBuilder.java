@@ -1,12 +1,13 @@
-package io.livemirror.core.vector;
+package io.livemirror.core.type;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
-import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.Numeric;
-import io.livemirror.core.type.PhysicalType;
-import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ public final class VectorBuilder {
     }
 
     /** Returns an empty builder with room for {@code expectedRowCount} values of the mean length so far. */
-    VectorBuilder createSimilar(int expectedRowCount) {
+    public VectorBuilder createSimilar(int expectedRowCount) {
         VectorBuilder builder = new VectorBuilder(type, expectedRowCount);
         long expectedLength = (long) dataLength * expectedRowCount / Math.max(1, rowCount);
         builder.reserveData(expectedLength + expectedLength / 16);

@@ -1,4 +1,4 @@
-package io.livemirror.server.cli;
+package io.livemirror.server.error;
 
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;

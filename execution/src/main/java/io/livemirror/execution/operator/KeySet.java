@@ -1,10 +1,8 @@
-package io.livemirror.execution.operator.join;
+package io.livemirror.execution.operator;
 
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.operator.OperatorContext;
-import io.livemirror.execution.operator.ValueFilter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -64,7 +62,7 @@ public final class KeySet implements ValueFilter {
     }
 
     /** Returns the set of the first {@code count} of {@code keys}, without those that are {@code excluded}. */
-    static KeySet build(long[] keys, boolean @Nullable [] excluded, int count, OperatorContext context) {
+    public static KeySet build(long[] keys, boolean @Nullable [] excluded, int count, OperatorContext context) {
         ValueRange bounds = ValueRange.findRange(keys, excluded, count, context);
         KeySet set = Layout.of(bounds.minimum(), bounds.maximum(), count, MAX_EXACT_BITS_PER_KEY)
                 .createSet();
@@ -106,11 +104,11 @@ public final class KeySet implements ValueFilter {
     }
 
     /** Returns the same keys, with a separate count of how many values pass. */
-    KeySet withNewSample() {
+    public KeySet withNewSample() {
         return new KeySet(minimum, maximum, isExact, words);
     }
 
-    long getMinimum() {
+    public long getMinimum() {
         return minimum;
     }
 
@@ -123,7 +121,7 @@ public final class KeySet implements ValueFilter {
         return selectedCount;
     }
 
-    boolean isExact() {
+    public boolean isExact() {
         return isExact;
     }
 

@@ -1,6 +1,13 @@
-package io.livemirror.cluster.source;
+package io.livemirror.cluster.source.host;
 
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.source.IngestListener;
+import io.livemirror.cluster.source.IngestService;
+import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.source.SenderLink;
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;

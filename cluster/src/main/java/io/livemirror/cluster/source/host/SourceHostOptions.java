@@ -1,4 +1,4 @@
-package io.livemirror.cluster.source;
+package io.livemirror.cluster.source.host;
 
 import io.livemirror.log.raft.LogOptions;
 import java.nio.file.Path;

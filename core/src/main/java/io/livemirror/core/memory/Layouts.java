@@ -1,4 +1,4 @@
-package io.livemirror.core.encoding;
+package io.livemirror.core.memory;
 
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;

@@ -1,4 +1,4 @@
-package io.livemirror.workload.peer;
+package io.livemirror.workload.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.peer.DuckDbPeer;
+import io.livemirror.workload.peer.Peer;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;

@@ -1,8 +1,13 @@
-package io.livemirror.core.vector;
+package io.livemirror.core.batch;
 
 import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.VectorBuilder;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

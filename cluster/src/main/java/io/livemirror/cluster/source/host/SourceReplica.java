@@ -1,7 +1,8 @@
-package io.livemirror.cluster.source;
+package io.livemirror.cluster.source.host;
 
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.ReplicaStatus;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.ingest.ControlWriter;

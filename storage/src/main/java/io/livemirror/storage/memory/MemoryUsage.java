@@ -1,4 +1,4 @@
-package io.livemirror.storage;
+package io.livemirror.storage.memory;
 
 /** The bytes of a node's storage budget, and what uses them. */
 public record MemoryUsage(long limitBytes, long writeBufferBytes, long primaryIndexBytes, long historyBytes) {}

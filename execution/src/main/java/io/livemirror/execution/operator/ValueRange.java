@@ -1,12 +1,12 @@
-package io.livemirror.execution.operator.join;
+package io.livemirror.execution.operator;
 
-import io.livemirror.execution.operator.OperatorContext;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The inclusive range of a build-side key. Without any value, it holds only 0. */
-record ValueRange(long minimum, long maximum) {
-    static ValueRange findRange(long[] values, boolean @Nullable [] excluded, int count, OperatorContext context) {
+public record ValueRange(long minimum, long maximum) {
+    public static ValueRange findRange(
+            long[] values, boolean @Nullable [] excluded, int count, OperatorContext context) {
         AtomicLong minimum = new AtomicLong(Long.MAX_VALUE);
         AtomicLong maximum = new AtomicLong(Long.MIN_VALUE);
         RowRanges.forEachRange(count, context, (start, end) -> {

@@ -1,5 +1,7 @@
-package io.livemirror.cluster.source;
+package io.livemirror.cluster.source.host;
 
+import io.livemirror.cluster.source.CheckpointReport;
+import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceProgress;

@@ -1,9 +1,7 @@
-package io.livemirror.execution.operator.join;
-
-import io.livemirror.execution.operator.OperatorContext;
+package io.livemirror.execution.operator;
 
 /** Splits a loop over the rows of a join's build side among threads. */
-final class RowRanges {
+public final class RowRanges {
     private static final int RANGE_ROW_COUNT = 1 << 16;
 
     /** Smaller indexes fit a core's cache, where plain writes on one thread beat contended atomic ones on many. */
@@ -13,16 +11,16 @@ final class RowRanges {
 
     /** The body of a loop over the rows from {@code start} to before {@code end}. */
     @FunctionalInterface
-    interface RangeAction {
+    public interface RangeAction {
         void processRange(int start, int end);
     }
 
     /** Returns whether several threads may share a loop over {@code rowCount} rows. */
-    static boolean isSplit(int rowCount) {
+    public static boolean isSplit(int rowCount) {
         return rowCount > MAX_SERIAL_ROW_COUNT;
     }
 
-    static void forEachRange(int rowCount, OperatorContext context, RangeAction action) {
+    public static void forEachRange(int rowCount, OperatorContext context, RangeAction action) {
         if (!isSplit(rowCount)) {
             action.processRange(0, rowCount);
             return;

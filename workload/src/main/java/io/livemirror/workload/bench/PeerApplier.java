@@ -1,4 +1,4 @@
-package io.livemirror.workload.peer;
+package io.livemirror.workload.bench;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -6,6 +6,8 @@ import io.livemirror.workload.driver.ChangeDestination;
 import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.generator.ChangeType;
 import io.livemirror.workload.model.Table;
+import io.livemirror.workload.peer.NetChanges;
+import io.livemirror.workload.peer.Peer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;

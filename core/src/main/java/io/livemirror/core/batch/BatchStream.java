@@ -1,10 +1,12 @@
-package io.livemirror.core.vector;
+package io.livemirror.core.batch;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.NamedType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchCodec;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;

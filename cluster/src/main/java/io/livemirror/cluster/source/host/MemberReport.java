@@ -1,4 +1,4 @@
-package io.livemirror.cluster.source;
+package io.livemirror.cluster.source.host;
 
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceSnapshot;

@@ -1,6 +1,9 @@
-package io.livemirror.core.vector;
+package io.livemirror.core.batch;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.VectorBuilder;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.List;
 
