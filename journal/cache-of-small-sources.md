@@ -24,3 +24,6 @@ quarter of the cores, and the scheduler could leave a node with two query thread
 
 Chains are trimmed at the horizon, so with standby refreshes they served only about half of the deleted rows. Keeping them longer
 was not tried: a chain's collapsed sets assume that its trim timestamp never falls below an open pin that it has passed.
+
+The standby limit was then raised from 4 M to 33 M rows, without a benchmark run. By [earlier figures](aggregate-cache.md), a scan
+of 25 M rows takes 3 to 39 ms, and correcting one dashboard at 3.5 M changes/s takes 30 ms per node, whether or not a hedge comes.

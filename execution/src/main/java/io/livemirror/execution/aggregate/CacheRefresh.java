@@ -18,8 +18,8 @@ public final class CacheRefresh {
     /** Lets the query itself end first. */
     private static final long STANDBY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A hedge scans this many rows in a few milliseconds, so partials of fewer standby rows are not worth their corrections. */
-    private static final long MIN_STANDBY_ROW_COUNT = 1 << 22;
+    /** A hedge scans this many rows in 5 to 50 ms of CPU time, so standby partials of fewer rows are not worth their corrections. */
+    private static final long MIN_STANDBY_ROW_COUNT = 1 << 25;
 
     private static final int MAX_SMALL_SOURCE_GROUP_COUNT = 128;
 

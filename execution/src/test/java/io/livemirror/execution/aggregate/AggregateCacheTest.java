@@ -229,7 +229,7 @@ class AggregateCacheTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 0", "1000, 5000"})
+    @CsvSource({"4, 0", "10000, 5000"})
     void standbySourcesAreRefreshedOnlyIfTheyHaveManyRows(int sourceCount, long expectedScannedRowCount) {
         AggregateCache cache = new AggregateCache(1 << 28, Clock.SYSTEM);
         ScanAggregate aggregate =
