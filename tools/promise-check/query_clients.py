@@ -11,13 +11,12 @@ from event_log import EventLog, get_time
 from queries import QUERIES, ExportSummary
 from sql_connection import SqlConnection
 
-STATEMENT_TIMEOUT = "30s"
 CONNECTION_LIFETIME_SECONDS = 45
 CURSOR_FETCH_COUNT = 100
 
 
 class RecordedSession(SqlConnection):
-    def __init__(self, events, node, role):
+    def __init__(self, events, node, role, statement_timeout):
         super().__init__(node)
         self.events = events
         self.identity = {
@@ -28,7 +27,7 @@ class RecordedSession(SqlConnection):
         }
         self.settings = {}
         self.transaction = None  # The start time of the open transaction.
-        self.change_settings(statement_timeout=STATEMENT_TIMEOUT)
+        self.change_settings(statement_timeout=statement_timeout)
 
     def execute_utility(self, sql):
         reply = self.execute_sql(sql)
@@ -94,8 +93,9 @@ class QueryClient:
         run_step = getattr(self, f"run_{self.role}_step")
         while not self.stop_event.wait(0.05):
             nodes = json.loads((self.options.record_directory / "nodes.json").read_text())
+            node = nodes[self.index % len(nodes)]
             try:
-                session = RecordedSession(self.events, nodes[self.index % len(nodes)], self.role)
+                session = RecordedSession(self.events, node, self.role, self.options.statement_timeout)
             except OSError:
                 continue
             with session:

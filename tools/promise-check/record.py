@@ -41,6 +41,7 @@ def parse_options():
     parser.add_argument("--background-rows", type=int, default=1_000_000, help="its preloaded rows")
     parser.add_argument("--background-sources", type=int, default=48, help="its source count")
     parser.add_argument("--recovery-timeout", type=int, default=90, help="seconds in which service must resume")
+    parser.add_argument("--statement-timeout", default="30s", help="each session's statement_timeout")
     parser.add_argument("--time-limit", type=int, default=3_000, help="seconds after which no further fault starts")
     parser.add_argument("--healthy-seconds", type=int, default=20, help="the duration of the phase that measures lag")
     parser.add_argument(

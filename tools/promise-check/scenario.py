@@ -58,7 +58,8 @@ class Scenario:
         return self.command_pipes[source].recv()
 
     def open_session(self, role, node=None):
-        return RecordedSession(self.events, node or self.random.choice(self.cluster.nodes), role)
+        node = node or self.random.choice(self.cluster.nodes)
+        return RecordedSession(self.events, node, role, self.options.statement_timeout)
 
     def fetch_rows(self, sql):
         with SqlConnection(self.random.choice(self.cluster.nodes)) as connection:

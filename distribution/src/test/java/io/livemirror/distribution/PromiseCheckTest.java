@@ -22,7 +22,7 @@ class PromiseCheckTest {
         runScript(
                 "record.py",
                 "--sources 2 --rows 20000 --rate 2000 --healthy-seconds 2 --base-port " + FreePorts.findBasePort()
-                        + " --faults alter_table pause_leader kill_leader_and_sender kill_all");
+                        + " --statement-timeout 0 --faults alter_table pause_leader kill_leader_and_sender kill_all");
 
         assertThat(runScript("check.py", "--short-run --mutations"))
                 .containsPattern("check_exact_prefix: 0 violations in [1-9]")
@@ -36,6 +36,10 @@ class PromiseCheckTest {
                 Commands.HOME.resolve("tools/promise-check").resolve(scriptName).toString(),
                 directory.resolve("record").toString()));
         command.addAll(List.of(options.split(" ")));
-        return Commands.run(new ProcessBuilder(command), "").requireSuccess();
+        ProcessBuilder builder = new ProcessBuilder(command);
+        // No process lives long enough to gain from the optimizing compiler.
+        builder.environment().put("LIVEMIRROR_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+        builder.environment().put("LIVEMIRROR_NODE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+        return Commands.run(builder, "").requireSuccess();
     }
 }
