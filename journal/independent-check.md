@@ -91,7 +91,7 @@ Corruption now happens under load, includes key columns, and must be repaired.
 | 17 | 7d5f3eb | 8; 4g | 262,000 | 49,180 | 81 ms | Stopped for lack of time after 11 faults; lag; 3 statement timeouts |
 | 18 (E) | 7d5f3eb | 8; 1280m | 117,000 | 45,850 | 284 ms | The options of run 10. Aborted: finding 7 again; lag; statement timeouts |
 
-The letters are those of `docs/guarantees.md`. Runs 13, 14 and 16 to 18 used the archive of 0e3305e with the changed
+Runs 13, 14 and 16 to 18 used the archive of 0e3305e with the changed
 modules compiled again. The load average in runs 17 and 18 was about 50 on 8 cores. The statement timeouts are
 queries whose `min_snapshot_timestamp` waited 30 s for a stopped source, as documented; the checker has no rule for
 that. An aborted run always fails `check_exactly_once`, because it has no final state.
@@ -145,3 +145,76 @@ The second model reviewed each test and each part of the benchmark that changed 
 | The benchmark's workload and pass criteria | Not easier. There are two new criteria. The generator is faster, and its delay counts as lag, so a part of any lag gain over 11f4286 is the generator's. |
 | `verify` extends the window of a kill or a rolling restart over the return of the leaderships | No invariant is affected, but `healthy_lag_p99_ms` now leaves out that time. |
 | `scan-comparison` warms its queries before it times them under load | Accepted, but its figures are not comparable with those of 11f4286. |
+
+## Release 0.3.0
+
+A third model, which wrote none of the product, checked the changes since 66596d9. It then wrote the fixes of findings 14
+to 16, which nobody else has reviewed. It had four cores of a 32-core machine whose load average was 55 to 100, so no
+run says anything about peak load or the lag limit.
+
+### Runs
+
+Each had two sources and `--memory 1g`. From run 20 on they had 100,000 rows, and JVMs without the optimizing compiler.
+Runs 19 and 20 shared their cores with the cluster of the next section, and so did the first half of run 21.
+
+| Run | Commit | Changes/s | Faults | Answers compared | Healthy p99 lag | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 19 | 0918046 | 10,000 | 2 | 7,675 | 87 ms | Aborted: finding 13 |
+| 20 | 0918046 | 3,000 | 1 | 5,871 | 207 ms | Aborted: finding 18 |
+| 21 | Before the fix of finding 14 | 3,000 | All 22 | 43,918 | 378 ms | Failed the lag check, and `check_errors` with 6 statement timeouts. Five of those queries had a `min_snapshot_timestamp`, while their source was loading or stopped. |
+| 22 | 78ddce6 | 3,000 | All 22 | 43,882 | 67 ms | Failed the lag check, and `check_errors` with 2 errors of finding 12, which is still open. |
+
+No run had a wrong row, a stale answer or a decreasing snapshot. Runs 21 and 22 lost and repeated no transaction. All 17
+falsifications of run 22 were detected.
+
+### Procedures
+
+Three nodes had TLS and SeaweedFS as S3. One source was pushed, at about 500 changes a second. Two followed PostgreSQL 18,
+with enums, arrays, citext, money, inet, a range, a generated column, and partitioned tables with and without
+`publish_via_partition_root`. The writers never stopped. After each procedure, all of about 90,000 rows were compared with
+PostgreSQL and with a model of the pushed log. Meanwhile, every node was polled for an invariant and the snapshot's order.
+Unless the table says otherwise, the commit was 0918046.
+
+| Procedure | Fault in its middle | Result |
+| --- | --- | --- |
+| Upgrade from 66596d9 to 0918046, and again to 767ba30 and 78ddce6 | One node killed instead of stopped; another killed during its first start | Equal on all nodes. The old `ingest` exits with "ingest protocol version 1 is not supported". |
+| Add, backfill, drop and rename a column; widen one; add and drop a partition | The source's leader killed | Equal |
+| Back up to S3, and again with `--keep 1` | A node killed | Both completed |
+| Add a node, and drain another | The new node killed; S3 paused for 5 s | Equal, also in a transaction that was open throughout |
+| Recover from the loss of two nodes | The survivor killed after the command | Equal |
+| Recover from the loss of all disks | None | Equal after a reload: finding 16 |
+| Restore | The command killed; a node killed during its first start | The pushed table equal at the cut, and all equal after `RESUME` |
+| Put back a copy of the store, with full caches | A node killed | Equal, with nothing lost |
+| The same, without cached data files | A node killed | Finding 14. At 767ba30, equal after a reload: findings 16 and 17. |
+
+These attempts at new cases of earlier defects found nothing: 155 queries with every exchange forced, on keys that are equal
+but differ in their bytes, with and without shard keys; repeated aggregates while an enum gains values; a null partition
+key; equal keys in two partitions, or in a parent and its child; a backup with a finished, a staged and an idle source;
+and a future timestamp after a valid transaction.
+
+### Findings
+
+| | Finding | Resolution |
+| --- | --- | --- |
+| 13 | On saturated cores, a restarted node was not ready 90 s after it opened its SQL port. Its catch-up threads, at nice 10, had 1.3 s of CPU time in 43 s. | Open, and listed as an assumption. The check's timeout is unchanged, and later runs had a lower rate. |
+| 14 | After an older copy of an S3 store was put back, the nodes repaired the newer manifest from their caches, but not its evicted files. Garbage collection then deleted the copy's intact checkpoint, and `recover --from-checkpoint` found nothing to do. By reading, the repaired manifest would also have been paired with the older checkpoint's log position. The existing test had emptied the caches. | Fixed |
+| 15 | `ingest` failed on a redelivered transaction whose table had since been dropped. | Fixed, also for renamed and replaced tables |
+| 16 | `recover` told the operator to send a PostgreSQL source again from a sequence. The manual's `RESUME` does nothing to a source that is not paused. | The message and the manual name `RELOAD`. |
+| 17 | After a recovery from sequence 10,840 back to 6,654, a node that had kept running still showed `saved_sequence` 10,840. A sender that trusts it gets a gap error with the right sequence. | Open. The manual says to use the command's sequence. |
+| 18 | With an unreadable file and `--memory 1g`, the sender waited after 50 s, which made the source's other tables stale. The manual promised a tenth of `log_budget`. By reading, the bound on entries comes first. | The manual is corrected. The check is unchanged. |
+
+### Review of replaced tests
+
+| Change | Verdict |
+| --- | --- |
+| `check_slow_leader` became `check_slow_disk`, because leaderships no longer move | Weaker: two changes in 30 s passed. It now holds the other nodes to the healthy lag limit. No run has had a slow disk since. |
+| `FailoverTest.diskCanBeLostAsSoonAsANewSourceIsReady` had a lower rate, and a rejoin in `LeaderChoiceTest` a faster replay | Weaker, and each hid a defect. Their author restored both tests and fixed the causes. |
+| The other lag bounds of `FailoverTest`; no `40001` for a transaction during `add_node` | Stricter |
+| Three tests of demoting a slow leader are gone | Accepted. `FailoverTest` bounds the lag with a slow member instead. |
+| A future timestamp rejects its batch instead of its transaction | Accepted. The client ends the batch before it, and `ingest` saved the earlier transaction. |
+| The tests of superseded senders and of lost logs moved to `EpochRulesTest` and `ClusterRecoveryTest` | Accepted |
+| `LogChecker` compares entries without their receipt time, and checks a sole voter once it has committed in its term | Accepted. Each member records its own time. The hash also omits the PostgreSQL position, which only a leader appends. |
+| `SnapshotChecker` excuses a failed read | Accepted. It needs an injected fault, and any other violates a new invariant. |
+| `ObjectRecoveryTest` idles for 130 s before its fault | Accepted. No bound after the fault depends on it. |
+| `SimulatedOperator` excuses a loss in a source without a sender | Accepted. The command must still have announced it. |
+| Half of the seeds restart their senders a tenth as often | Accepted. The others keep the rate, and all have new sender faults. |
