@@ -29,8 +29,11 @@ public final class QueryTask {
     private static final long COMPUTATION_SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_DEFERRED_CANCELLATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAX_SUSPENDED_THREADS = 64;
-    /** The stack and the unreserved buffers of a thread that waits for a client. */
-    private static final long SUSPENDED_THREAD_BYTES = 128 << 10;
+    /**
+     * The unreserved heap that a thread retains while it waits for a client, as measured for a scan of 40 columns: the scan's
+     * vectors and decoding arrays, the first window of two remote fragments, and the session's output buffer.
+     */
+    private static final long SUSPENDED_THREAD_BYTES = 320 << 10;
 
     private static final int STREAM_BUFFER_DIVISOR = 4;
     private static final long MAX_FRESH_FOREGROUND_MILLIS = 200;
