@@ -1,5 +1,7 @@
 # Aggregate cache
 
+Partials now cover ranges of row ids; `cache-of-small-sources.md` has the later measurements. This entry is the first design.
+
 ## Problem
 
 Forty dashboards a second over 100 billion rows would take thousands of cores even at a billion rows/s per core. Row
