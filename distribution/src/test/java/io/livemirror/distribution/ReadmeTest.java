@@ -27,7 +27,8 @@ class ReadmeTest {
 
     @Test
     void walkthroughPrintsWhatTheReadmeShows() throws Exception {
-        runWalkthrough(readSection("Mirror a change log"));
+        directory = directory.resolve("5440-5441");
+runWalkthrough(readSection("Mirror a change log"));
         LocalCluster cluster = new LocalCluster(directory);
         try {
 
@@ -74,12 +75,13 @@ class ReadmeTest {
     /** Runs the {@code sh} blocks, and expects each line of the {@code text} blocks in their output. */
     private void runWalkthrough(String markdown) throws IOException {
         basePort = FreePorts.findBasePort();
+        // The directory is substituted last, because its random name can contain the digits of a port.
         String script = String.join("\n", findBlocks(markdown, "sh"))
-                .replaceAll("/tmp/(shop-)?mirror", directory.toString())
                 .replace("livemirror sql", "livemirror sql --port 5440")
                 .replace("cluster start", "cluster start --memory 1g --base-port 5440")
-                .replace("5440", "" + basePort)
-                .replace("5441", "" + (basePort + 1));
+                .replaceAll("\\b5440\\b", "" + basePort)
+                .replaceAll("\\b5441\\b", "" + (basePort + 1))
+                .replaceAll("/tmp/(shop-)?mirror", directory.toString());
         ProcessBuilder shell = new ProcessBuilder("bash", "-ec", script).directory(Commands.HOME.toFile());
         shell.environment()
                 .merge(
@@ -100,7 +102,10 @@ class ReadmeTest {
                     .containsAll(expectedLines);
 
         } finally {
-            new LocalCluster(directory).kill();
+            LocalCluster cluster = new LocalCluster(directory);
+if (cluster.findOptions() != null) {
+cluster.kill();
+}
         }
     }
 
