@@ -28,7 +28,7 @@ class ReadmeTest {
     @Test
     void walkthroughPrintsWhatTheReadmeShows() throws Exception {
         directory = directory.resolve("5440-5441");
-runWalkthrough(readSection("Mirror a change log"));
+        runWalkthrough(readSection("Mirror a change log"));
         LocalCluster cluster = new LocalCluster(directory);
         try {
 
@@ -103,9 +103,9 @@ runWalkthrough(readSection("Mirror a change log"));
 
         } finally {
             LocalCluster cluster = new LocalCluster(directory);
-if (cluster.findOptions() != null) {
-cluster.kill();
-}
+            if (cluster.findOptions() != null) {
+                cluster.kill();
+            }
         }
     }
 

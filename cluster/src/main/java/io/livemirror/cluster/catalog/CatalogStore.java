@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
@@ -12,13 +13,13 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads and writes catalog versions: a 4-byte format version, the CRC-32C of the rest, and the catalog as JSON.
+ * Reads and writes catalog versions: a 4-byte format version, the CRC-32C of the rest, and the catalog as JSON. Every
+ * release reads this header first, and thereby refuses a newer store by its version, so the catalog has no envelope.
  *
  * <p>A replaced version is overwritten with a <em>tombstone</em>, which is only the header. It is not deleted, because a
  * stale node could then create it again. A tombstone also proves that a later version was written.
@@ -239,9 +240,7 @@ public final class CatalogStore {
     }
 
     private static int computeChecksum(byte[] content) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content, HEADER_BYTES, content.length - HEADER_BYTES);
-        return (int) checksum.getValue();
+        return Checksums.computeChecksum(content, HEADER_BYTES, content.length - HEADER_BYTES);
     }
 
     private static String formatKey(long version) {

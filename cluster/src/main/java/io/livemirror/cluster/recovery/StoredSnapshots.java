@@ -6,10 +6,10 @@ import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoredCheckpoint;
-import io.livemirror.storage.object.Envelope;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
@@ -25,7 +25,8 @@ public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
 
     public static void writeRestoredCut(ObjectStore target, int sourceId, byte[] snapshot) throws IOException {
         target.put(
-                RESTORED_KEY_PREFIX + sourceId, MemorySegment.ofArray(Envelope.encodeJson(new RestoredCut(snapshot))));
+                RESTORED_KEY_PREFIX + sourceId,
+                MemorySegment.ofArray(ObjectEnvelope.encodeJson(new RestoredCut(snapshot))));
     }
 
     SourceSnapshot findNewest(SourceDefinition source) throws IOException {
@@ -62,8 +63,9 @@ public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
     private SourceSnapshot readRestoredCut(int sourceId) throws IOException {
         String key = RESTORED_KEY_PREFIX + sourceId;
         try {
-            return SourceEntryCodec.decodeSnapshot(Envelope.decodeJson(objectStore.get(key), RestoredCut.class, key)
-                    .snapshot());
+            return SourceEntryCodec.decodeSnapshot(
+                    ObjectEnvelope.decodeJson(objectStore.get(key), RestoredCut.class, key)
+                            .snapshot());
         } catch (NoSuchFileException e) {
             return SourceSnapshot.EMPTY;
         }

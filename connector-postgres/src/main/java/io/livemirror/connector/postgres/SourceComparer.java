@@ -5,6 +5,7 @@ import static io.livemirror.connector.postgres.source.SourceConnection.quoteName
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.core.Checksums;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.TextHash;
 import java.sql.SQLException;
@@ -14,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.postgresql.copy.CopyOut;
 
 /**
@@ -108,10 +108,10 @@ public final class SourceComparer {
             for (int tabCount = 0; keyLength < line.length && tabCount < keyCount; keyLength++) {
                 tabCount += line[keyLength] == '\t' ? 1 : 0;
             }
-            CRC32C checksum = new CRC32C();
-            checksum.update(line);
+
             bucketSums[Math.floorMod(TextHash.hashText(line, 0, keyLength), BUCKET_COUNT)] +=
-                    ((long) TextHash.hashText(line, 0, line.length) << 32) | checksum.getValue();
+                    ((long) TextHash.hashText(line, 0, line.length) << 32)
+                            | Integer.toUnsignedLong(Checksums.computeChecksum(line));
             rowCount++;
         }
         connection.execute("ROLLBACK");

@@ -1,5 +1,6 @@
 package io.livemirror.core.batch;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
@@ -12,7 +13,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /**
  * The messages of {@code COPY ... TO STDOUT (FORMAT batches)}: a header with the version and the column types, then one
@@ -73,8 +73,6 @@ public final class BatchStream {
     }
 
     private static int computeChecksum(byte[] message) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(message, Integer.BYTES, message.length - Integer.BYTES);
-        return (int) checksum.getValue();
+        return Checksums.computeChecksum(message, Integer.BYTES, message.length - Integer.BYTES);
     }
 }

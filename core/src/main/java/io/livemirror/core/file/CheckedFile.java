@@ -1,5 +1,6 @@
 package io.livemirror.core.file;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
@@ -37,12 +38,6 @@ public record CheckedFile(ReadableFile file, String name, Consumer<UnreadableFil
         this(file, name, _ -> {});
     }
 
-    public static int computeChecksum(MemorySegment content) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content.asByteBuffer());
-        return (int) checksum.getValue();
-    }
-
     /** See {@link ReadableFile#loadRange}. */
     boolean loadRange(long start, long end) {
         try {
@@ -70,7 +65,7 @@ public record CheckedFile(ReadableFile file, String name, Consumer<UnreadableFil
     /** Reads a range that has {@code checksum} to the heap. {@code description} names it in an error. */
     public ByteBuffer readRange(long position, int byteCount, int checksum, String description) {
         ByteBuffer content = isInBounds(position, byteCount)
-                ? tryReadToHeap(position, byteCount, read -> computeChecksum(read) == checksum)
+                ? tryReadToHeap(position, byteCount, read -> Checksums.computeChecksum(read) == checksum)
                 : null;
         if (content == null) {
             throw createChecksumError(position, byteCount, checksum, description);

@@ -1,5 +1,6 @@
 package io.livemirror.core.file;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.encoding.BlockEncoder;
 import io.livemirror.core.encoding.BlockEncoder.EncodedBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
@@ -243,7 +244,7 @@ public final class DataFileWriter {
     }
 
     private Extent writeExtent(byte[] data, int size) throws IOException {
-        Extent extent = new Extent(position, size, FileFormat.computeChecksum(data, size));
+        Extent extent = new Extent(position, size, Checksums.computeChecksum(data, 0, size));
         output.write(data, 0, size);
         position += size;
         return extent;

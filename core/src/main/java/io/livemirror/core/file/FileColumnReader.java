@@ -1,5 +1,6 @@
 package io.livemirror.core.file;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
@@ -326,14 +327,14 @@ public final class FileColumnReader implements EncodedColumn {
             MemorySegment memory = allocation.getMemory();
             MemorySegment first = memory.asSlice(0, extent.size());
             if (!column.file.tryRead(
-                    extent.offset(), memory, () -> CheckedFile.computeChecksum(first) == extent.checksum())) {
+                    extent.offset(), memory, () -> Checksums.computeChecksum(first) == extent.checksum())) {
                 throw column.file.createChecksumError(
                         extent.offset(), extent.size(), extent.checksum(), column.describeSlot(index));
             }
             for (int nextIndex = index + 1; nextIndex < endIndex; nextIndex++) {
                 Extent next = getExtent(nextIndex);
                 MemorySegment buffer = memory.asSlice(next.offset() - extent.offset(), next.size());
-                if (CheckedFile.computeChecksum(buffer) == next.checksum()) {
+                if (Checksums.computeChecksum(buffer) == next.checksum()) {
                     allocation.publishBuffer(getBuffers(), nextIndex, buffer);
                 }
             }

@@ -6,7 +6,6 @@ import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.memory.Layouts;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The fixed-size structures of a data file, whose layout is in docs/internals/data-files.md. The checksums form a tree from the
@@ -55,12 +54,6 @@ final class FileFormat {
 
     static ByteBuffer allocateBuffer(int size) {
         return ByteBuffer.allocate(size).order(Layouts.ORDER);
-    }
-
-    static int computeChecksum(byte[] data, int size) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(data, 0, size);
-        return (int) checksum.getValue();
     }
 
     static void writeDirectoryEntry(ByteBuffer directory, BlockHeader header, Extent extent) {

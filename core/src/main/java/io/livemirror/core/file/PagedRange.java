@@ -1,5 +1,6 @@
 package io.livemirror.core.file;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
@@ -38,7 +39,7 @@ public final class PagedRange extends BufferTable {
         int[] checksums = new int[countPages(byteSize)];
         file.verifyRange(position, byteSize, checksum, description, (offset, chunk) -> {
             for (long start = 0; start < chunk.byteSize(); start += PAGE_BYTES) {
-                checksums[getPageIndex(offset + start)] = CheckedFile.computeChecksum(slicePage(chunk, start));
+                checksums[getPageIndex(offset + start)] = Checksums.computeChecksum(slicePage(chunk, start));
             }
         });
         pageChecksums = checksums;
@@ -168,7 +169,7 @@ public final class PagedRange extends BufferTable {
 
     private boolean hasValidPages(long offset, MemorySegment content) {
         for (long start = 0; start < content.byteSize(); start += PAGE_BYTES) {
-            if (CheckedFile.computeChecksum(slicePage(content, start)) != pageChecksums[getPageIndex(offset + start)]) {
+            if (Checksums.computeChecksum(slicePage(content, start)) != pageChecksums[getPageIndex(offset + start)]) {
                 return false;
             }
         }

@@ -1,5 +1,6 @@
 package io.livemirror.core.file;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
@@ -197,7 +198,7 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
         int[] checksums = new int[(int) Math.ceilDiv(skippedBytes + content.byteSize(), PAGE_BYTES)];
         for (int index = 0; index < checksums.length; index++) {
             long start = Math.max(0, (long) index * PAGE_BYTES - skippedBytes);
-            checksums[index] = CheckedFile.computeChecksum(content.asSlice(
+            checksums[index] = Checksums.computeChecksum(content.asSlice(
                     start, Math.min(content.byteSize(), (index + 1L) * PAGE_BYTES - skippedBytes) - start));
         }
         return checksums;

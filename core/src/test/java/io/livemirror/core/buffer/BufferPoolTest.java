@@ -3,6 +3,7 @@ package io.livemirror.core.buffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.PagedRange;
@@ -148,7 +149,7 @@ class BufferPoolTest {
                 pool,
                 0,
                 bytes.length,
-                CheckedFile.computeChecksum(content),
+                Checksums.computeChecksum(content),
                 "range");
     }
 }

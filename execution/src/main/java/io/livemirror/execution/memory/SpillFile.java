@@ -1,5 +1,6 @@
 package io.livemirror.execution.memory;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.WritePacer;
@@ -15,7 +16,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 
 /**
  * Checksummed batches in a temporary file, read back by index in any order. On POSIX systems the file is unlinked when
@@ -58,7 +58,7 @@ public final class SpillFile implements AutoCloseable {
     /** Writes {@code batch} and returns its index. */
     public int appendBatch(Batch batch) {
         byte[] content = BatchCodec.encodeBatch(batch, 0);
-        int checksum = computeChecksum(content);
+        int checksum = Checksums.computeChecksum(content);
         long position;
         int batchIndex;
         synchronized (extents) {
@@ -98,7 +98,7 @@ public final class SpillFile implements AutoCloseable {
         } catch (IOException e) {
             throw createError("read", e);
         }
-        if (computeChecksum(content) != extent.checksum()) {
+        if (Checksums.computeChecksum(content) != extent.checksum()) {
             throw new LivemirrorException(
                     SqlState.DATA_CORRUPTED,
                     "wrong checksum at position=%d of a spill file in %s".formatted(extent.position(), directory));
@@ -133,12 +133,6 @@ public final class SpillFile implements AutoCloseable {
 
     private static ByteBuffer wrapTransfer(byte[] content, int offset) {
         return ByteBuffer.wrap(content, offset, Math.min(MAX_TRANSFER_BYTES, content.length - offset));
-    }
-
-    private static int computeChecksum(byte[] content) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content);
-        return (int) checksum.getValue();
     }
 
     private LivemirrorException createError(String operation, IOException cause) {

@@ -1,8 +1,8 @@
 package io.livemirror.log.wal;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.io.Disk;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 
 /**
@@ -62,9 +62,7 @@ final class WalFormat {
 
     /** Includes {@code position}, so that a body of another generation of the file does not match. */
     static int computeBodyChecksum(byte[] body, long position) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(body);
-        return (int) checksum.getValue() ^ Long.hashCode(position * 0x9E3779B97F4A7C15L);
+        return Checksums.computeChecksum(body) ^ Long.hashCode(position * 0x9E3779B97F4A7C15L);
     }
 
     /** Completes the frame whose payload ends at the buffer's position, and prepares the buffer for writing. */
@@ -100,8 +98,6 @@ final class WalFormat {
     }
 
     private static int computeFrameChecksum(ByteBuffer content, int offset, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content.slice(offset + LENGTH_OFFSET, length - LENGTH_OFFSET));
-        return (int) checksum.getValue();
+        return Checksums.computeChecksum(content.slice(offset + LENGTH_OFFSET, length - LENGTH_OFFSET));
     }
 }

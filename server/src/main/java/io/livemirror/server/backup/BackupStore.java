@@ -1,8 +1,8 @@
 package io.livemirror.server.backup;
 
 import io.livemirror.cluster.backup.BackupManifest;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.storage.object.Envelope;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
@@ -46,13 +46,14 @@ public record BackupStore(ObjectStore store) {
     }
 
     BackupManifest readManifest(String name) throws IOException {
-        return Envelope.decodeJson(store.get(MANIFEST_PREFIX + name), BackupManifest.class, MANIFEST_PREFIX + name);
+        return ObjectEnvelope.decodeJson(
+                store.get(MANIFEST_PREFIX + name), BackupManifest.class, MANIFEST_PREFIX + name);
     }
 
     /** Completes a backup, and returns its name. */
     String writeManifest(BackupManifest manifest) throws IOException {
         String name = NAME_FORMAT.format(Instant.now());
-        store.put(MANIFEST_PREFIX + name, MemorySegment.ofArray(Envelope.encodeJson(manifest)));
+        store.put(MANIFEST_PREFIX + name, MemorySegment.ofArray(ObjectEnvelope.encodeJson(manifest)));
         return name;
     }
 

@@ -1,6 +1,7 @@
 package io.livemirror.storage.checkpoint;
 
 import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.file.SequentialReader;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.index.IndexRun;
@@ -8,7 +9,6 @@ import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.maintenance.IndexPlanner;
 import io.livemirror.storage.maintenance.IndexRunTask;
 import io.livemirror.storage.memory.PairArray;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
@@ -116,7 +116,9 @@ final class CheckpointRestorer {
         for (ObjectName name : manifest.deletionObjects()) {
             var opened = context.objects()
                     .openObject(
-                            name, Caching.IMMEDIATE, (file, pool) -> Map.entry(file, Envelope.openPayload(file, pool)));
+                            name,
+                            Caching.IMMEDIATE,
+                            (file, pool) -> Map.entry(file, ObjectEnvelope.openPayload(file, pool)));
             try (var _ = opened.getKey();
                     SequentialReader payload = new SequentialReader(opened.getValue())) {
                 reader.applyObject(payload);

@@ -1,10 +1,10 @@
 package io.livemirror.storage.checkpoint;
 
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.maintenance.AdoptionQueue;
 import io.livemirror.storage.maintenance.Announcement;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
@@ -89,7 +89,7 @@ final class CheckpointState {
         List<Listing> listings = new ArrayList<>(List.of(new Listing(manifest.tables())));
         objects.<ObjectName, Listing>openObjects(
                 names.subList(knownCount, names.size()),
-                listingName -> Envelope.decodeJson(
+                listingName -> ObjectEnvelope.decodeJson(
                         Manifest.openRequired(objects, name, listingName, objects::readObject),
                         Listing.class,
                         objects.formatKey(listingName)),

@@ -2,7 +2,7 @@ package io.livemirror.storage.checkpoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.error.UnreadableFileException;
-import io.livemirror.storage.object.Envelope;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
@@ -35,7 +35,7 @@ record Manifest(
     }
 
     static Manifest readManifest(SourceObjects objects, ObjectName name) throws IOException {
-        return Envelope.decodeJson(objects.readObject(name), Manifest.class, objects.formatKey(name));
+        return ObjectEnvelope.decodeJson(objects.readObject(name), Manifest.class, objects.formatKey(name));
     }
 
     /** A manifest is deleted before the objects that it references, so while it exists, a missing object is damage. */

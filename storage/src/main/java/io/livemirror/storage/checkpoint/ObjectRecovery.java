@@ -1,7 +1,7 @@
 package io.livemirror.storage.checkpoint;
 
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.storage.StoredCheckpoint;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
@@ -24,7 +24,7 @@ public record ObjectRecovery(SourceObjects objects) {
             } else if (checkpoint != null
                     && name.kind() == ObjectName.Kind.POSITION
                     && name.uploadTerm() == checkpoint.uploadTerm()) {
-                byte[] position = Envelope.readPayload(objects.readObject(name), objects.formatKey(name));
+                byte[] position = ObjectEnvelope.readPayload(objects.readObject(name), objects.formatKey(name));
                 return new StoredCheckpoint(
                         checkpoint.toString(), position, newestFirst.getFirst().uploadTerm());
             }

@@ -1,6 +1,7 @@
 package io.livemirror.storage.engine;
 
 import io.livemirror.core.error.UnreadableFileException;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
@@ -17,7 +18,6 @@ import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.prefetch.BatchPrefetcher;
 import io.livemirror.storage.prefetch.DiskActivity;
@@ -147,7 +147,7 @@ final class LocalSourceStore implements SourceStore {
     public void applyAnnouncement(byte[] announcement) {
         if (role.getTermNumber() == 0) {
             String description = "an announcement of sourceId=" + context.sourceId();
-            for (Announcement.Upload upload : Envelope.decodeJson(announcement, Announcement.class, description)
+            for (Announcement.Upload upload : ObjectEnvelope.decodeJson(announcement, Announcement.class, description)
                     .uploads()) {
                 scheduler.addAdoption(upload.tableId(), upload.object());
             }

@@ -1,6 +1,7 @@
 package io.livemirror.storage.engine;
 
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.ObjectStore;
@@ -17,7 +18,6 @@ import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.MemoryUsage;
 import io.livemirror.storage.object.DroppedSources;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectReferences;
 import io.livemirror.storage.object.SourceObjects;
@@ -60,7 +60,8 @@ public final class LocalStorageEngine implements StorageEngine {
         long outputBufferBytes = Math.clamp(configuration.memoryLimitBytes() / 40, 1 << 12, 32 << 20);
         spillDirectory = new SpillDirectory(disk, configuration.spillDirectory(), outputBufferBytes);
         // Loads the JSON library now, and not on a replay thread.
-        Envelope.decodeJson(Envelope.encodeJson(new Announcement(List.of())), Announcement.class, "an announcement");
+        ObjectEnvelope.decodeJson(
+                ObjectEnvelope.encodeJson(new Announcement(List.of())), Announcement.class, "an announcement");
     }
 
     @Override

@@ -2,10 +2,10 @@ package io.livemirror.storage.index;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.file.PagedRange;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.memory.CacheLines;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
@@ -50,7 +50,7 @@ public final class IndexRun implements AutoCloseable {
     IndexRun(CheckedFile file, BufferPool pool, @Nullable RangeObject object) {
         objects = object == null ? List.of() : List.of(object);
         file.file().retainFrom(0);
-        PagedRange payload = Envelope.openPayload(file, pool);
+        PagedRange payload = ObjectEnvelope.openPayload(file, pool);
         files = List.of(new RunFile(file, payload));
         payload.preloadPages();
         long[] footer = readRecords(payload, 1);

@@ -1,5 +1,6 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
@@ -45,7 +46,7 @@ public final class HistorySpillTask implements Task {
         try (ObjectOutput output = context.objects().createOutput()) {
             for (HistoryChunk chunk : chunks) {
                 byte[] content = chunk.getContent().toArray(Layouts.BYTE);
-                checksums.addInt(CheckedFile.computeChecksum(MemorySegment.ofArray(content)));
+                checksums.addInt(Checksums.computeChecksum(MemorySegment.ofArray(content)));
                 output.write(content);
             }
             ReadableFile file = output.openLocalFile();

@@ -1,8 +1,8 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.index.IndexRun;
-import io.livemirror.storage.object.Envelope;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
@@ -112,7 +112,7 @@ public final class UploaderRole {
     public void announceUploads(StoreListener listener) {
         if (isCheckpointRequested || !unannouncedUploads.isEmpty()) {
             isCheckpointRequested = false;
-            byte[] announcement = Envelope.encodeJson(new Announcement(unannouncedUploads));
+            byte[] announcement = ObjectEnvelope.encodeJson(new Announcement(unannouncedUploads));
             unannouncedUploads.clear();
             listener.onFilesUploaded(getTermNumber(), announcement);
         }

@@ -1,5 +1,7 @@
 package io.livemirror.storage.object;
 
+import io.livemirror.core.Checksums;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.ReadableFile;
@@ -79,10 +81,10 @@ public final class ObjectOutput extends OutputStream {
         buffer.set(Layouts.BYTE, bufferedBytes++, (byte) remaining);
     }
 
-    /** Ends the content with the trailer of an {@link Envelope}. */
+    /** Ends the content with the trailer of an {@link ObjectEnvelope}. */
     public void writeTrailer() throws IOException {
         updateChecksum();
-        write(Envelope.createTrailer(contentChecksum));
+        write(ObjectEnvelope.createTrailer((int) contentChecksum.getValue()));
     }
 
     /** Keeps the content in a local file, which is deleted when the result is closed. */
@@ -107,9 +109,7 @@ public final class ObjectOutput extends OutputStream {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mapped = disk.mapFile(path, arena);
             MemorySegment content = NativeMemory.getSegment(mapped.address(), mapped.byteSize());
-            CRC32C checksum = new CRC32C();
-            Envelope.updateChecksum(checksum, content);
-            if (checksum.getValue() != contentChecksum.getValue()) {
+            if (Checksums.computeChecksum(content) != (int) contentChecksum.getValue()) {
                 throw new IOException("file=%s has changed since it was written".formatted(path));
             }
             consumer.acceptContent(content);
@@ -117,7 +117,7 @@ public final class ObjectOutput extends OutputStream {
     }
 
     private void updateChecksum() {
-        Envelope.updateChecksum(
+        Checksums.updateChecksum(
                 contentChecksum, buffer.asSlice(checksummedBytes - flushedBytes, getPosition() - checksummedBytes));
         checksummedBytes = getPosition();
     }

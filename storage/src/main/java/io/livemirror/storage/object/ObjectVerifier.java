@@ -3,6 +3,7 @@ package io.livemirror.storage.object;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.DataFile;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.ReadableFile;
 import java.lang.foreign.MemorySegment;
 
@@ -23,7 +24,7 @@ public final class ObjectVerifier {
         switch (name.kind()) {
             case FLUSH, REWRITE -> DataFile.open(new CheckedFile(content, key)).verifyChecksums();
             case INDEX, DELETIONS, CHECKPOINT, POSITION, PACK, LISTING ->
-                Envelope.verifyPayload(new CheckedFile(content, key));
+                ObjectEnvelope.verifyPayload(new CheckedFile(content, key));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.livemirror.storage.object;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.ObjectStore;
@@ -98,7 +99,7 @@ public final class SourceObjects {
 
     public ObjectName uploadJson(Record value, UploadTerm term, ObjectName.Kind kind) throws IOException {
         try (ObjectOutput output = createOutput()) {
-            output.write(Envelope.encodeJson(value));
+            output.write(ObjectEnvelope.encodeJson(value));
             return uploadObject(output, term, kind);
         }
     }

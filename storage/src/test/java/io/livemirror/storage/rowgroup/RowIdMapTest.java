@@ -2,6 +2,7 @@ package io.livemirror.storage.rowgroup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.PagedRange;
@@ -55,7 +56,7 @@ class RowIdMapTest {
                 new BufferPool(0, () -> 0),
                 0,
                 content.byteSize(),
-                CheckedFile.computeChecksum(content),
+                Checksums.computeChecksum(content),
                 "row ids"));
     }
 }

@@ -4,26 +4,25 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a source's {@link MappingState} as immutable JSON objects. An object counts only once a saved log entry has its
- * id, so the state always matches the rows. An object ends with its CRC-32C. Thread-safe.
+ * id, so the state always matches the rows. An object has an {@link ObjectEnvelope}. Thread-safe.
  *
  * <p>The high half of an id is a counter, which names the object. The low half is the fingerprint of the log entry's WAL
- * position, or 0. In an id below {@link #FIRST_ID}, which format versions 1 and 2 have, it is the object's CRC-32C instead.
+ * position, or 0. In an id below {@link #FIRST_ID}, which format versions 1 and 2 have, it is the CRC-32C of bare JSON.
  */
 public final class MappingStore {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
@@ -56,11 +55,7 @@ public final class MappingStore {
 
     /** Writes the state that follows {@code previousId}, and returns its id. */
     public long writeState(MappingState state, long previousId) throws IOException {
-        byte[] json = MAPPER.writeValueAsBytes(state);
-        MemorySegment content = MemorySegment.ofArray(ByteBuffer.allocate(json.length + Integer.BYTES)
-                .put(json)
-                .putInt(computeChecksum(json))
-                .array());
+        MemorySegment content = MemorySegment.ofArray(ObjectEnvelope.encodeJson(state));
         long stateId = Math.max(FIRST_ID, setFingerprint(previousId, 0) + COUNTER_INCREMENT);
         // An earlier session can have written states that it never saved.
         while (!objectStore.putIfAbsent(formatKey(stateId), content)) {
@@ -104,12 +99,9 @@ public final class MappingStore {
 
     private MappingState fetchState(long stateId) throws IOException {
         byte[] content = objectStore.get(formatKey(stateId));
-        int checksum = (int) stateId;
-        if (stateId >= FIRST_ID && content.length >= Integer.BYTES) {
-            checksum = ByteBuffer.wrap(content).getInt(content.length - Integer.BYTES);
-            content = Arrays.copyOf(content, content.length - Integer.BYTES);
-        }
-        if (computeChecksum(content) != checksum) {
+        if (stateId >= FIRST_ID) {
+            content = ObjectEnvelope.readPayload(content, formatKey(stateId));
+        } else if (Checksums.computeChecksum(content) != (int) stateId) {
             throw new LivemirrorException(
                     SqlState.DATA_CORRUPTED, "the checksum of object " + formatKey(stateId) + " is wrong");
         }
@@ -140,11 +132,5 @@ public final class MappingStore {
 
     private String formatKey(long stateId) {
         return keyPrefix + "%016x".formatted(stateId);
-    }
-
-    private static int computeChecksum(byte[] content) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content);
-        return (int) checksum.getValue();
     }
 }

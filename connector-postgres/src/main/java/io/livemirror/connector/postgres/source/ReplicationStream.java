@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.nio.ByteBuffer;
@@ -9,7 +10,6 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,9 +174,8 @@ public final class ReplicationStream {
     }
 
     private void recordBoundary(ByteBuffer message, long lsn) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(message.duplicate());
-        boundaries.add(new Boundary(lsn, (int) checksum.getValue() | 1));
+
+        boundaries.add(new Boundary(lsn, Checksums.computeChecksum(message) | 1));
     }
 
     private static ByteBuffer createUnreadableChange(ByteBuffer change, String cause) {

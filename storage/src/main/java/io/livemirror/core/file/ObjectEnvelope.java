@@ -1,14 +1,13 @@
-package io.livemirror.storage.object;
+package io.livemirror.core.file;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
-import io.livemirror.core.file.CheckedFile;
-import io.livemirror.core.file.PagedRange;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
 import java.io.IOException;
@@ -16,38 +15,29 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
-/** The trailer of announcements and of all objects but data files: CRC-32C of the payload, version, magic. */
-public final class Envelope {
+/** The trailer of announcements and of all objects but data files and the catalog: CRC-32C of the payload, version, magic. */
+public final class ObjectEnvelope {
     private static final int MAGIC = 0x4F534D4C;
     private static final int VERSION = 2;
     private static final int OLDEST_VERSION = 1;
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
-    private static final int CHECKSUM_CHUNK_BYTES = 1 << 20;
+
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .build();
 
-    private Envelope() {}
+    private ObjectEnvelope() {}
 
-    static byte[] createTrailer(CRC32C payloadChecksum) {
+    public static byte[] createTrailer(int payloadChecksum) {
         return ByteBuffer.allocate(TRAILER_BYTES)
                 .order(Layouts.ORDER)
-                .putInt((int) payloadChecksum.getValue())
+                .putInt(payloadChecksum)
                 .putInt(VERSION)
                 .putInt(MAGIC)
                 .array();
-    }
-
-    static void updateChecksum(CRC32C checksum, MemorySegment content) {
-        for (long offset = 0; offset < content.byteSize(); offset += CHECKSUM_CHUNK_BYTES) {
-            MemorySegment chunk = content.asSlice(offset, Math.min(CHECKSUM_CHUNK_BYTES, content.byteSize() - offset));
-
-            checksum.update(chunk.asByteBuffer());
-        }
     }
 
     /** Verifies {@code content} and returns its payload. {@code description} names it in errors. */
@@ -80,11 +70,10 @@ public final class Envelope {
     public static byte[] encodeJson(Record value) {
         try {
             byte[] json = MAPPER.writeValueAsBytes(value);
-            CRC32C checksum = new CRC32C();
-            checksum.update(json);
+
             return ByteBuffer.allocate(json.length + TRAILER_BYTES)
                     .put(json)
-                    .put(createTrailer(checksum))
+                    .put(createTrailer(Checksums.computeChecksum(json)))
                     .array();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
