@@ -276,7 +276,8 @@ public final class MaintenanceScheduler {
             case HIGH, EXHAUSTED -> PINNED_BUFFER_RETENTION_NANOS / 50;
         };
         for (RetiredGroup retired : source.snapshots().getRetiredParts().listGroups()) {
-            if (retired.group().isInMemory()
+            // A buffer is empty if its table became unreadable during its first batch.
+if (retired.group().isInMemory() && retired.group().getEndRowIndex() > 0
                     && !retired.group().isReserved()
                     && nowNanos - retired.retiredNanos() >= retentionNanos) {
                 bufferSpillSlot.submitTask(new BufferSpillTask(source, retired.group()));

@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * reference, so that a concurrent {@link #close} cannot close them.
  */
 public final class Pin extends ReferenceCounted implements SnapshotPin {
-    private static final TableCorruption PAST_CORRUPTION =
-            new TableCorruption("an object was corrupt at this snapshot", null, false);
+    
 
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final SnapshotRegistry registry;
@@ -66,9 +65,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     public @Nullable String findCorruption(int tableId) {
         TableVersion table = findTable(tableId);
         return table != null && table.findEpoch(timestamp).isUnreadable()
-                ? registry.getCorruptions()
-                        .getOrDefault(tableId, PAST_CORRUPTION)
-                        .formatMessage()
+                ? registry.describeCorruption(tableId)
                 : null;
     }
 

@@ -306,7 +306,7 @@ public final class TableStore {
         sealBuffer();
         recentKeys.close();
         appendEpoch(new TableEpoch(timestamp, getNextRowId(), loading, false));
-        context.snapshots().getCorruptions().remove(id);
+        context.snapshots().endCorruption(id);
     }
 
     /** Returns whether a read has found the file of {@code group} corrupt or missing. */
@@ -376,7 +376,7 @@ public final class TableStore {
         isClosed = true;
         changes.cancelRequests();
         incompleteRuns.discardRuns(_ -> true);
-        context.snapshots().getCorruptions().remove(id);
+        context.snapshots().endCorruption(id);
         List<RowGroup> groups = version.groups().listGroups();
         sourceFileBytes.addAndGet(-sumFileBytes(groups));
         sealBuffer();
