@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -315,7 +316,7 @@ final class SourceReplica {
         }
         return new ReplicaReport(
                 definition.id(),
-                group.getLeaderId(),
+                group.getLeaderId(),GroupRecovery.computeEpoch(group.getTerm()),
                 state != null,
                 state != null && state.finished(),
                 state == null ? SourceProgress.INITIAL : state.progress(),

@@ -35,7 +35,7 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
                     | (replica.finished() ? FINISHED : 0)
                     | (replica.hasSender() ? HAS_SENDER : 0)
                     | (replica.isCorruptionError() ? CORRUPTION_ERROR : 0);
-            putNumbers(target, flags, replica.sourceId(), replica.leaderNodeId());
+            putNumbers(target, flags, replica.sourceId(), replica.leaderNodeId(), replica.recoveryEpoch());
             if (replica.serving()) {
                 SourceProgress progress = replica.progress();
                 putNumbers(
@@ -67,7 +67,7 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
             int sourceId = (int) getNumber(source);
             state.replicas.add(new ReplicaReport(
                     sourceId,
-                    (int) getNumber(source),
+                    (int) getNumber(source),(int) getNumber(source),
                     (flags & SERVING) != 0,
                     (flags & FINISHED) != 0,
                     (flags & SERVING) != 0 ? state.decodeProgress(source) : SourceProgress.INITIAL,

@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one member of a source's group.
  *
+ * @param recoveryEpoch rises with each recovery by an operator, after which the source's progress may be lower
  * @param serving whether the member answers queries; only then does {@code progress} say what it has applied
  * @param catalogVersion the newest that the source's log has saved
  */
 public record ReplicaReport(
         int sourceId,
         int leaderNodeId,
+int recoveryEpoch,
         boolean serving,
         boolean finished,
         SourceProgress progress,
@@ -32,7 +34,7 @@ public record ReplicaReport(
         return !serving
                 || !previous.equals(new ReplicaReport(
                         sourceId,
-                        leaderNodeId,
+                        leaderNodeId,recoveryEpoch,
                         serving,
                         finished,
                         progress,

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest report of each reachable member of one source. {@link WatermarkTable}'s lock guards it. */
 final class SourceReports {
-    private final int sourceId;
+    private static final Comparator<ReplicaReport> PROGRESS_ORDER = Comparator.comparingInt(ReplicaReport::recoveryEpoch).thenComparingLong(ReplicaReport::getPinnableMicros);
+
+private final int sourceId;
     private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
     private @Nullable ReplicaReport highestServing;
     private long highestContactMicros;
@@ -45,7 +47,7 @@ final class SourceReports {
         contactMicrosByNode.put(nodeId, reportContactMicros);
         published = null;
         if (report.serving()
-                && (highestServing == null || report.getPinnableMicros() >= highestServing.getPinnableMicros())) {
+                && (highestServing == null || PROGRESS_ORDER.compare(report, highestServing) >= 0)) {
             highestServing = report;
             highestContactMicros = reportContactMicros;
         }
@@ -123,8 +125,8 @@ final class SourceReports {
         for (Map.Entry<Integer, ReplicaReport> entry : reports.entrySet()) {
             ReplicaReport report = entry.getValue();
             leaderNodeId = report.leaderNodeId() == entry.getKey() ? entry.getKey() : leaderNodeId;
-            savedSequence = Math.max(savedSequence, report.savedSequence());
-            savedWatermarkMicros = Math.max(savedWatermarkMicros, report.savedWatermarkMicros());
+            if (highestServing == null || report.recoveryEpoch() >= highestServing.recoveryEpoch()) {savedSequence = Math.max(savedSequence, report.savedSequence());
+            savedWatermarkMicros = Math.max(savedWatermarkMicros, report.savedWatermarkMicros());}
             hasSender |= report.hasSender();
             error = error == null ? report.error() : error;
         }

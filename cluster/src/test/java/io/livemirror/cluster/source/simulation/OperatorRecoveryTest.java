@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.simulation;
 
+import io.livemirror.cluster.source.watermark.WatermarkTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,7 +103,23 @@ class OperatorRecoveryTest {
         cluster.checkConvergence();
     }
 
-    @ParameterizedTest
+    @Test
+void survivingGatewayShowsTheLowerSequenceAfterALoss() {
+    NodeTurnover turnover = new NodeTurnover(cluster);
+    SimulatedNode gateway = turnover.addNode();
+    WatermarkTable watermarks = gateway.process.sourceNode.getWatermarks();
+    watermarks.noteDemand();
+    scheduler.runFor(Scheduler.SECOND);
+    long earlierSequence = watermarks.getStatuses().getFirst().savedSequence();
+    cluster.nodes.subList(0, 3).forEach(turnover::loseNode);
+
+    assertThat(operator.recoverSources(1, 2, 3)).singleElement().asString().contains("from checkpoint");
+    assertThat(watermarks.getStatuses().getFirst().savedSequence())
+        .isEqualTo(gateway.process.sourceNode.describeLogs().getFirst().sequence())
+        .isLessThan(earlierSequence);
+}
+
+@ParameterizedTest
     @ValueSource(ints = {0, 900})
     void nodeThatIsLostDuringItsFirstMoveIsReplaced(int delayMillis) {
         cluster.addSender();
