@@ -20,8 +20,8 @@ public record SourceDefinition(
         return new SourceDefinition(id, name, isStaged, finished, placement, postgres);
     }
 
-    public SourceDefinition withFinished() {
-        return new SourceDefinition(id, name, staged, true, placement, postgres);
+    public SourceDefinition withFinished(boolean isFinished) {
+return new SourceDefinition(id, name, staged, isFinished, placement, postgres);
     }
 
     public SourceDefinition withPlacement(Placement newPlacement) {

@@ -97,7 +97,12 @@ record RecoveryPlan(
                 source.id(), epoch, checkpoint == null ? null : SourceEntryCodec.encodeSnapshot(checkpoint));
     }
 
-    String describeOutcome() {
+    /** Returns whether the source was finished after the point from which it continues, and so must accept changes again. */
+boolean losesFinish() {
+return source.finished() && mayLoseTransactions() && !(checkpoint == null ? Objects.requireNonNull(findLongestLog(reports)).finished() : checkpoint.state().finished());
+}
+
+String describeOutcome() {
         String origin;
         long sequence;
         if (checkpoint == null) {
@@ -115,7 +120,7 @@ record RecoveryPlan(
                         sequence,
                         listMemberIds().stream().map(this::describeMember).collect(Collectors.joining(", ")),
                         mayLoseTransactions()
-                                ? "Any saved transaction after that is lost: " + describeRemedy(sequence)
+                                ? "Any saved transaction after that is lost: " + describeRemedy(sequence) + (losesFinish() ? " The source is no longer finished; run ALTER SOURCE ... FINISH afterwards." : "")
                                 : "No saved transaction is lost, unless one of these disks is an old copy.");
     }
 

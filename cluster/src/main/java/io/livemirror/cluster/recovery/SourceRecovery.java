@@ -150,8 +150,9 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
                 Placement chosen = Objects.requireNonNullElseGet(
                         plan.findPlacement(catalog.servingReplicaCount()),
                         () -> InitialPlacement.choose(reachable.getCatalog()));
-                SourceDefinition moved = source.withPlacement(
-                        chosen.withInitialNodeIds(source.placement().initialNodeIds()));
+                // A backup has every transaction of a finished source.
+boolean isReopened = plan.losesFinish() && !catalog.identity().restorePending();
+SourceDefinition moved = source.withFinished(source.finished() && !isReopened).withPlacement(chosen.withInitialNodeIds(source.placement().initialNodeIds()));
                 reachable.putSource(moved);
                 editor.putSource(moved);
             }

@@ -33,7 +33,7 @@ class RecoveryPlanTest {
         SourceDefinition source =
                 new SourceDefinition(3, "shard", false, false, new Placement(NODE_IDS, NODE_IDS, NODE_IDS, 1), null);
         MemberReport report =
-                new MemberReport(3, 2, memberEpoch, 1, 13, 10, 0, null, NODE_IDS, false, false, false, false);
+                new MemberReport(3, 2, memberEpoch, 1, 13, 10, 0, false, null, NODE_IDS, false, false, false, false);
         return new RecoveryPlan(source, List.of(report), Set.of(2), null);
     }
 }

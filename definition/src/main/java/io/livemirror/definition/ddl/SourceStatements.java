@@ -146,7 +146,7 @@ public final class SourceStatements {
         return new CatalogChange(
                 "ALTER SOURCE",
                 (editor, _) -> editor.putSource(CatalogObjects.getSource(editor.getCatalog(), finish.name())
-                        .withFinished()));
+                        .withFinished(true)));
     }
 
     CatalogChange compileConnectionChange(SetSourceConnection change, Catalog catalog) {

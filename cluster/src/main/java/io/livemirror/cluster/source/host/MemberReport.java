@@ -20,7 +20,7 @@ public record MemberReport(
         long lastTerm,
         long lastIndex,
         long sequence,
-        long watermarkMicros,
+        long watermarkMicros,boolean finished,
         @Nullable String checkpointName,
         List<Integer> voterIds,
         boolean suspect,

@@ -55,18 +55,14 @@ final class ReplicaRecovery {
     MemberReport describeLog(boolean isServing) {
         committed.advance();
         long lastIndex = log.getLastIndex();
-        SourceProgress progress = committed
-                .getState()
-                .applyRange(log, group.getCommitIndex(), lastIndex)
-                .progress();
+        SourceState state = committed.getState().applyRange(log, group.getCommitIndex(), lastIndex);
         return new MemberReport(
                 group.getGroupId(),
                 node.getNodeId(),
                 GroupRecovery.computeEpoch(group.getTerm()),
                 log.getEntryTerm(lastIndex),
                 lastIndex,
-                progress.sequence(),
-                progress.watermarkMicros(),
+                state.progress().sequence(), state.progress().watermarkMicros(), state.finished(),
                 findLastCheckpointName(),
                 log.getVoterIds(),
                 !group.isConfirmed()

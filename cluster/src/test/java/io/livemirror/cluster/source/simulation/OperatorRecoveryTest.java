@@ -119,6 +119,22 @@ void survivingGatewayShowsTheLowerSequenceAfterALoss() {
         .isLessThan(earlierSequence);
 }
 
+@Test
+void sourceThatLosesItsFinishAcceptsTheLostTransactions() {
+    sender.stop();
+    cluster.finishSource(sender.sourceId);
+    for (SimulatedNode node : cluster.nodes) {
+        node.kill();
+        node.disk = new SimulatedDisk(scheduler.random);
+    }
+    cluster.nodes.forEach(SimulatedNode::start);
+    scheduler.runFor(3 * Scheduler.SECOND);
+
+    assertThat(operator.recoverSources()).singleElement().asString().contains("send again", "no longer finished");
+    assertThat(sender.isSaving()).isTrue();
+    cluster.checkConvergence();
+}
+
 @ParameterizedTest
     @ValueSource(ints = {0, 900})
     void nodeThatIsLostDuringItsFirstMoveIsReplaced(int delayMillis) {

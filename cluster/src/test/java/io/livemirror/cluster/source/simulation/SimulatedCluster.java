@@ -168,7 +168,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     void finishSource(int sourceId) {
         updateCatalog(
-                editor -> editor.putSource(getCatalog().sources().get(sourceId).withFinished()));
+                editor -> editor.putSource(getCatalog().sources().get(sourceId).withFinished(true)));
     }
 
     void addColumn() {
