@@ -170,10 +170,12 @@ class CheckpointTest extends ReplicaPairTest {
                         TABLE_ID, ReplicaPair.createKey(index), Map.of(1, Integer.toString(index), 3, "7"))));
 
         assertThat(pair.follower.getStore().findCorruption()).contains(".flush is corrupt");
-try (SnapshotPin pin = pair.pinSnapshot(pair.follower, pair.getWatermark())) {
-reloadTable();
-assertThat(pin.findCorruption(TABLE_ID)).contains(".flush is corrupt", "repeat the query").doesNotContain("reload the table");
-}
+        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, pair.getWatermark())) {
+            reloadTable();
+            assertThat(pin.findCorruption(TABLE_ID))
+                    .contains(".flush is corrupt", "repeat the query")
+                    .doesNotContain("reload the table");
+        }
     }
 
     private void assertRowsAreDiscarded(String corruptKey) {

@@ -21,7 +21,7 @@ public record SourceDefinition(
     }
 
     public SourceDefinition withFinished(boolean isFinished) {
-return new SourceDefinition(id, name, staged, isFinished, placement, postgres);
+        return new SourceDefinition(id, name, staged, isFinished, placement, postgres);
     }
 
     public SourceDefinition withPlacement(Placement newPlacement) {

@@ -98,11 +98,15 @@ record RecoveryPlan(
     }
 
     /** Returns whether the source was finished after the point from which it continues, and so must accept changes again. */
-boolean losesFinish() {
-return source.finished() && mayLoseTransactions() && !(checkpoint == null ? Objects.requireNonNull(findLongestLog(reports)).finished() : checkpoint.state().finished());
-}
+    boolean losesFinish() {
+        return source.finished()
+                && mayLoseTransactions()
+                && !(checkpoint == null
+                        ? Objects.requireNonNull(findLongestLog(reports)).finished()
+                        : checkpoint.state().finished());
+    }
 
-String describeOutcome() {
+    String describeOutcome() {
         String origin;
         long sequence;
         if (checkpoint == null) {
@@ -120,7 +124,10 @@ String describeOutcome() {
                         sequence,
                         listMemberIds().stream().map(this::describeMember).collect(Collectors.joining(", ")),
                         mayLoseTransactions()
-                                ? "Any saved transaction after that is lost: " + describeRemedy(sequence) + (losesFinish() ? " The source is no longer finished; run ALTER SOURCE ... FINISH afterwards." : "")
+                                ? "Any saved transaction after that is lost: " + describeRemedy(sequence)
+                                        + (losesFinish()
+                                                ? " The source is no longer finished; run ALTER SOURCE ... FINISH afterwards."
+                                                : "")
                                 : "No saved transaction is lost, unless one of these disks is an old copy.");
     }
 

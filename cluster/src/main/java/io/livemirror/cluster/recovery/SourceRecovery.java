@@ -151,8 +151,10 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
                         plan.findPlacement(catalog.servingReplicaCount()),
                         () -> InitialPlacement.choose(reachable.getCatalog()));
                 // A backup has every transaction of a finished source.
-boolean isReopened = plan.losesFinish() && !catalog.identity().restorePending();
-SourceDefinition moved = source.withFinished(source.finished() && !isReopened).withPlacement(chosen.withInitialNodeIds(source.placement().initialNodeIds()));
+                boolean isReopened = plan.losesFinish() && !catalog.identity().restorePending();
+                SourceDefinition moved = source.withFinished(source.finished() && !isReopened)
+                        .withPlacement(
+                                chosen.withInitialNodeIds(source.placement().initialNodeIds()));
                 reachable.putSource(moved);
                 editor.putSource(moved);
             }

@@ -277,7 +277,8 @@ public final class MaintenanceScheduler {
         };
         for (RetiredGroup retired : source.snapshots().getRetiredParts().listGroups()) {
             // A buffer is empty if its table became unreadable during its first batch.
-if (retired.group().isInMemory() && retired.group().getEndRowIndex() > 0
+            if (retired.group().isInMemory()
+                    && retired.group().getEndRowIndex() > 0
                     && !retired.group().isReserved()
                     && nowNanos - retired.retiredNanos() >= retentionNanos) {
                 bufferSpillSlot.submitTask(new BufferSpillTask(source, retired.group()));

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * reference, so that a concurrent {@link #close} cannot close them.
  */
 public final class Pin extends ReferenceCounted implements SnapshotPin {
-    
 
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final SnapshotRegistry registry;
@@ -64,9 +63,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public @Nullable String findCorruption(int tableId) {
         TableVersion table = findTable(tableId);
-        return table != null && table.findEpoch(timestamp).isUnreadable()
-                ? registry.describeCorruption(tableId)
-                : null;
+        return table != null && table.findEpoch(timestamp).isUnreadable() ? registry.describeCorruption(tableId) : null;
     }
 
     @Override

@@ -18,7 +18,7 @@ public final class SnapshotRegistry {
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
     private final RetiredParts retiredParts = new RetiredParts();
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
-private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
+    private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> slotsByTableId = new ConcurrentHashMap<>();
     private volatile SourceVersion version = SourceVersion.INITIAL;
     private volatile long watermark = SourceStore.NO_TIMESTAMP;
@@ -46,20 +46,23 @@ private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHash
         return corruptionsByTableId;
     }
 
-/** Records that a table is repaired, reloaded or dropped. Older pins still cannot read it. */
-public void endCorruption(int tableId) {
-TableCorruption corruption = corruptionsByTableId.get(tableId);
-if (corruption != null) {
-pastCorruptionsByTableId.put(tableId, corruption.description());
-corruptionsByTableId.remove(tableId);
-}
-}
+    /** Records that a table is repaired, reloaded or dropped. Older pins still cannot read it. */
+    public void endCorruption(int tableId) {
+        TableCorruption corruption = corruptionsByTableId.get(tableId);
+        if (corruption != null) {
+            pastCorruptionsByTableId.put(tableId, corruption.description());
+            corruptionsByTableId.remove(tableId);
+        }
+    }
 
-/** Returns why a pin cannot read a table, with the remedy. */
-String describeCorruption(int tableId) {
-TableCorruption corruption = corruptionsByTableId.get(tableId);
-return corruption != null ? corruption.formatMessage() : pastCorruptionsByTableId.getOrDefault(tableId, "an object was corrupt") + "; it has been repaired or reloaded since this snapshot, so repeat the query";
-}
+    /** Returns why a pin cannot read a table, with the remedy. */
+    String describeCorruption(int tableId) {
+        TableCorruption corruption = corruptionsByTableId.get(tableId);
+        return corruption != null
+                ? corruption.formatMessage()
+                : pastCorruptionsByTableId.getOrDefault(tableId, "an object was corrupt")
+                        + "; it has been repaired or reloaded since this snapshot, so repeat the query";
+    }
 
     /** Returns whether a table is unreadable, and no operator has discarded its rows. Thread-safe. */
     public boolean hasRepairableTable() {

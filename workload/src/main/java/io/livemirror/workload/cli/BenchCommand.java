@@ -17,7 +17,6 @@ import io.livemirror.workload.peer.Peer;
 import io.livemirror.workload.peer.PostgresPeer;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,21 +28,8 @@ import picocli.CommandLine.Option;
         description = "Measures freshness lag and query latency at a fixed change rate, and checks every answer.")
 public final class BenchCommand extends MeasurementCommand {
 
-    @Option(
-            names = "--duration",
-            paramLabel = "DURATION",
-            converter = DurationConverter.class,
-            defaultValue = "5m",
-            description = "The measured time, after the warm-up.")
-    Duration duration = Duration.ZERO;
-
-    @Option(
-            names = "--warm-up",
-            paramLabel = "DURATION",
-            converter = DurationConverter.class,
-            defaultValue = "30s",
-            description = "The time under load before the measurement.")
-    Duration warmUp = Duration.ZERO;
+    @Mixin
+    DurationOptions durations = new DurationOptions();
 
     @Option(names = "--scenario", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     Scenario scenario = Scenario.DEFAULT;
@@ -95,7 +81,7 @@ public final class BenchCommand extends MeasurementCommand {
     Report createReport() throws IOException, SQLException, InterruptedException {
         long rate = workloadOptions.rate;
         WorkloadOptions.checkOption(rate > 0, "--rate is " + rate + ", expected a positive value");
-        WorkloadOptions.checkOption(duration.toSeconds() >= 5, "--duration must be at least 5s");
+        WorkloadOptions.checkOption(durations.duration.toSeconds() >= 5, "--duration must be at least 5s");
         WorkloadOptions.checkOption(
                 clientCount == null || clientCount > 0, "--clients is " + clientCount + ", expected a positive value");
         WorkloadOptions.checkOption(
@@ -113,7 +99,7 @@ public final class BenchCommand extends MeasurementCommand {
                     ? new DuckDbPeer()
                     : new PostgresPeer(peerName, peerConnectionCount)) {
                 return new PeerBenchmark(peer, workload, System.out)
-                        .runBenchmark(warmUp, duration, workloadOptions.tick);
+                        .runBenchmark(durations.warmUp, durations.duration, workloadOptions.tick);
             }
         }
         ClusterEndpoints existingCluster = findExistingCluster();
@@ -144,8 +130,8 @@ public final class BenchCommand extends MeasurementCommand {
                 clientCount == null ? scenario.getDefaultClientCount() : clientCount,
                 workload,
                 queryMix,
-                warmUp,
-                duration,
+                durations.warmUp,
+                durations.duration,
                 workloadOptions.tick,
                 memoryLimitBytes,
                 defect,

@@ -6,10 +6,10 @@ import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.shards.ShardBenchmark;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code livemirror bench-postgres}. */
@@ -41,30 +41,17 @@ public final class BenchPostgresCommand extends MeasurementCommand {
             description = "The clients that aggregate all rows once a second.")
     int dashboardCount = 40;
 
-    @Option(
-            names = "--duration",
-            paramLabel = "DURATION",
-            converter = DurationConverter.class,
-            defaultValue = "5m",
-            description = "The measured time, after the warm-up.")
-    Duration duration = Duration.ZERO;
-
-    @Option(
-            names = "--warm-up",
-            paramLabel = "DURATION",
-            converter = DurationConverter.class,
-            defaultValue = "30s",
-            description = "The time under load before the measurement.")
-    Duration warmUp = Duration.ZERO;
+    @Mixin
+    DurationOptions durations = new DurationOptions();
 
     @Override
     Report createReport() throws IOException, SQLException, InterruptedException {
         WorkloadOptions.checkOption(
                 rate > 0 && rowCount >= 0 && dashboardCount >= 0,
                 "--rate must be positive, and --rows and --dashboards not negative");
-        WorkloadOptions.checkOption(duration.toSeconds() >= 1, "--duration must be at least 1s");
+        WorkloadOptions.checkOption(durations.duration.toSeconds() >= 1, "--duration must be at least 1s");
         ShardBenchmark.Settings settings =
-                new ShardBenchmark.Settings(urls, rate, rowCount, dashboardCount, warmUp, duration);
+                new ShardBenchmark.Settings(urls, rate, rowCount, dashboardCount, durations.warmUp, durations.duration);
         ClusterEndpoints existingCluster = findExistingCluster();
         if (existingCluster != null) {
             return new ShardBenchmark(settings, existingCluster, System.out).runBenchmark();

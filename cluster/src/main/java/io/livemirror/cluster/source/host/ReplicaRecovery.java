@@ -4,7 +4,6 @@ import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
-import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.replay.CommittedLog;
@@ -62,7 +61,9 @@ final class ReplicaRecovery {
                 GroupRecovery.computeEpoch(group.getTerm()),
                 log.getEntryTerm(lastIndex),
                 lastIndex,
-                state.progress().sequence(), state.progress().watermarkMicros(), state.finished(),
+                state.progress().sequence(),
+                state.progress().watermarkMicros(),
+                state.finished(),
                 findLastCheckpointName(),
                 log.getVoterIds(),
                 !group.isConfirmed()

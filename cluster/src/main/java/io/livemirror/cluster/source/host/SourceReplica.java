@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -14,6 +13,7 @@ import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.log.raft.ApplicationState;
+import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.ReplicatedLog;
 import io.livemirror.log.raft.TargetMembership;
@@ -316,7 +316,8 @@ final class SourceReplica {
         }
         return new ReplicaReport(
                 definition.id(),
-                group.getLeaderId(),GroupRecovery.computeEpoch(group.getTerm()),
+                group.getLeaderId(),
+                GroupRecovery.computeEpoch(group.getTerm()),
                 state != null,
                 state != null && state.finished(),
                 state == null ? SourceProgress.INITIAL : state.progress(),

@@ -67,7 +67,8 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
             int sourceId = (int) getNumber(source);
             state.replicas.add(new ReplicaReport(
                     sourceId,
-                    (int) getNumber(source),(int) getNumber(source),
+                    (int) getNumber(source),
+                    (int) getNumber(source),
                     (flags & SERVING) != 0,
                     (flags & FINISHED) != 0,
                     (flags & SERVING) != 0 ? state.decodeProgress(source) : SourceProgress.INITIAL,

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaReport(
         int sourceId,
         int leaderNodeId,
-int recoveryEpoch,
+        int recoveryEpoch,
         boolean serving,
         boolean finished,
         SourceProgress progress,
@@ -34,7 +34,8 @@ int recoveryEpoch,
         return !serving
                 || !previous.equals(new ReplicaReport(
                         sourceId,
-                        leaderNodeId,recoveryEpoch,
+                        leaderNodeId,
+                        recoveryEpoch,
                         serving,
                         finished,
                         progress,

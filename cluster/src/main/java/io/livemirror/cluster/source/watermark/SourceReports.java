@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest report of each reachable member of one source. {@link WatermarkTable}'s lock guards it. */
 final class SourceReports {
-    private static final Comparator<ReplicaReport> PROGRESS_ORDER = Comparator.comparingInt(ReplicaReport::recoveryEpoch).thenComparingLong(ReplicaReport::getPinnableMicros);
+    private static final Comparator<ReplicaReport> PROGRESS_ORDER =
+            Comparator.comparingInt(ReplicaReport::recoveryEpoch).thenComparingLong(ReplicaReport::getPinnableMicros);
 
-private final int sourceId;
+    private final int sourceId;
     private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
     private @Nullable ReplicaReport highestServing;
     private long highestContactMicros;
@@ -46,8 +47,7 @@ private final int sourceId;
         reports.put(nodeId, report);
         contactMicrosByNode.put(nodeId, reportContactMicros);
         published = null;
-        if (report.serving()
-                && (highestServing == null || PROGRESS_ORDER.compare(report, highestServing) >= 0)) {
+        if (report.serving() && (highestServing == null || PROGRESS_ORDER.compare(report, highestServing) >= 0)) {
             highestServing = report;
             highestContactMicros = reportContactMicros;
         }
@@ -125,8 +125,10 @@ private final int sourceId;
         for (Map.Entry<Integer, ReplicaReport> entry : reports.entrySet()) {
             ReplicaReport report = entry.getValue();
             leaderNodeId = report.leaderNodeId() == entry.getKey() ? entry.getKey() : leaderNodeId;
-            if (highestServing == null || report.recoveryEpoch() >= highestServing.recoveryEpoch()) {savedSequence = Math.max(savedSequence, report.savedSequence());
-            savedWatermarkMicros = Math.max(savedWatermarkMicros, report.savedWatermarkMicros());}
+            if (highestServing == null || report.recoveryEpoch() >= highestServing.recoveryEpoch()) {
+                savedSequence = Math.max(savedSequence, report.savedSequence());
+                savedWatermarkMicros = Math.max(savedWatermarkMicros, report.savedWatermarkMicros());
+            }
             hasSender |= report.hasSender();
             error = error == null ? report.error() : error;
         }

@@ -1,10 +1,10 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.source.watermark.WatermarkTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.recovery.RecoveryRequest;
+import io.livemirror.cluster.source.watermark.WatermarkTable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -104,38 +104,38 @@ class OperatorRecoveryTest {
     }
 
     @Test
-void survivingGatewayShowsTheLowerSequenceAfterALoss() {
-    NodeTurnover turnover = new NodeTurnover(cluster);
-    SimulatedNode gateway = turnover.addNode();
-    WatermarkTable watermarks = gateway.process.sourceNode.getWatermarks();
-    watermarks.noteDemand();
-    scheduler.runFor(Scheduler.SECOND);
-    long earlierSequence = watermarks.getStatuses().getFirst().savedSequence();
-    cluster.nodes.subList(0, 3).forEach(turnover::loseNode);
+    void survivingGatewayShowsTheLowerSequenceAfterALoss() {
+        NodeTurnover turnover = new NodeTurnover(cluster);
+        SimulatedNode gateway = turnover.addNode();
+        WatermarkTable watermarks = gateway.process.sourceNode.getWatermarks();
+        watermarks.noteDemand();
+        scheduler.runFor(Scheduler.SECOND);
+        long earlierSequence = watermarks.getStatuses().getFirst().savedSequence();
+        cluster.nodes.subList(0, 3).forEach(turnover::loseNode);
 
-    assertThat(operator.recoverSources(1, 2, 3)).singleElement().asString().contains("from checkpoint");
-    assertThat(watermarks.getStatuses().getFirst().savedSequence())
-        .isEqualTo(gateway.process.sourceNode.describeLogs().getFirst().sequence())
-        .isLessThan(earlierSequence);
-}
-
-@Test
-void sourceThatLosesItsFinishAcceptsTheLostTransactions() {
-    sender.stop();
-    cluster.finishSource(sender.sourceId);
-    for (SimulatedNode node : cluster.nodes) {
-        node.kill();
-        node.disk = new SimulatedDisk(scheduler.random);
+        assertThat(operator.recoverSources(1, 2, 3)).singleElement().asString().contains("from checkpoint");
+        assertThat(watermarks.getStatuses().getFirst().savedSequence())
+                .isEqualTo(gateway.process.sourceNode.describeLogs().getFirst().sequence())
+                .isLessThan(earlierSequence);
     }
-    cluster.nodes.forEach(SimulatedNode::start);
-    scheduler.runFor(3 * Scheduler.SECOND);
 
-    assertThat(operator.recoverSources()).singleElement().asString().contains("send again", "no longer finished");
-    assertThat(sender.isSaving()).isTrue();
-    cluster.checkConvergence();
-}
+    @Test
+    void sourceThatLosesItsFinishAcceptsTheLostTransactions() {
+        sender.stop();
+        cluster.finishSource(sender.sourceId);
+        for (SimulatedNode node : cluster.nodes) {
+            node.kill();
+            node.disk = new SimulatedDisk(scheduler.random);
+        }
+        cluster.nodes.forEach(SimulatedNode::start);
+        scheduler.runFor(3 * Scheduler.SECOND);
 
-@ParameterizedTest
+        assertThat(operator.recoverSources()).singleElement().asString().contains("send again", "no longer finished");
+        assertThat(sender.isSaving()).isTrue();
+        cluster.checkConvergence();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 900})
     void nodeThatIsLostDuringItsFirstMoveIsReplaced(int delayMillis) {
         cluster.addSender();
