@@ -30,8 +30,8 @@
     <module>definition</module>
     <module>session</module>
     <module>pgwire</module>
-    <module>connector-postgres</module>
     <module>server</module>
+    <module>connector-postgres</module>
     <module>workload</module>
     <module>connector-trino</module>
     <module>distribution</module>

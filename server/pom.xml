@@ -20,10 +20,10 @@
       <artifactId>livemirror-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The commands reach a node through its SQL port. -->
     <dependency>
-      <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-connector-postgres</artifactId>
-      <version>${project.version}</version>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

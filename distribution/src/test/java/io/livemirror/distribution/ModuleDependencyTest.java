@@ -34,7 +34,8 @@ class ModuleDependencyTest {
                         "system-tables",
                         "definition",
                         "session",
-                        "pgwire");
+                        "pgwire",
+                        "server");
         for (int index = 0; index < modules.size(); index++) {
             String module = modules.get(index);
             assertThat(findMatches(

@@ -3,17 +3,15 @@ package io.livemirror.pgwire;
 import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.PostgresOrigin;
-import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.cluster.connector.ConnectorHost;
+import io.livemirror.cluster.connector.ConnectorServices;
+import io.livemirror.cluster.connector.UrlCipher;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.core.io.Disk;
-import io.livemirror.core.schema.ColumnSchema;
-import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
-import io.livemirror.core.type.DataType;
 import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.log.raft.LogOptions;
 import io.livemirror.objectstore.DirectoryObjectStore;
@@ -38,8 +36,6 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 
 /** The production components of a one-node cluster, in the test's process. */
@@ -52,7 +48,7 @@ final class TestServer implements AutoCloseable {
     private final CatalogService catalogService;
     private final SqlService sqlService;
     private final int port;
-    private final List<String> connectorCalls = new CopyOnWriteArrayList<>();
+    private final ConnectorHost connectors;
 
     TestServer(Path directory) throws IOException {
         ObjectStore objectStore = new DirectoryObjectStore(directory.resolve("objects"));
@@ -80,15 +76,13 @@ final class TestServer implements AutoCloseable {
                 host.getWatermarks(),
                 host,
                 host.getPins()));
+        UrlCipher cipher = new UrlCipher(objectStore, () -> List.of(new byte[32]));
+        connectors = addService(ConnectorHost.start(
+                1,
+                new ConnectorServices(catalogService, host, queries, objectStore, cipher, directory.resolve("spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         sqlService = addService(new SqlService(new SqlEnvironment(
-                catalogService,
-                queries,
-                host.getWatermarks(),
-                transport,
-                resources,
-                new RecordingConnector(),
-                Clock.SYSTEM)));
+                catalogService, queries, host.getWatermarks(), transport, resources, connectors, Clock.SYSTEM)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));
     }
 
@@ -98,7 +92,7 @@ final class TestServer implements AutoCloseable {
     }
 
     List<String> getConnectorCalls() {
-        return connectorCalls;
+        return ((TextFileConnector) connectors.getConnector("text_file")).calls;
     }
 
     int getPort() {
@@ -135,49 +129,5 @@ final class TestServer implements AutoCloseable {
     private <T extends AutoCloseable> T addService(T service) {
         services.addFirst(service);
         return service;
-    }
-
-    /** Publishes one table, reports an error, and records its calls. */
-    private final class RecordingConnector implements SourceConnector {
-        @Override
-        public List<ConnectorStatus> listLocalStatuses() {
-            return catalogService.getCatalog().sources().values().stream()
-                    .filter(source -> source.postgres() != null)
-                    .map(source -> new ConnectorStatus(source.id(), null, 1024L, "invalid value 4711"))
-                    .toList();
-        }
-
-        @Override
-        public String encryptUrl(String connectionUrl) {
-            return connectionUrl;
-        }
-
-        @Override
-        public void eraseUrl(String storedUrl) {
-            connectorCalls.add("erase");
-        }
-
-        @Override
-        public List<TableSchema> checkSource(
-                String sourceName, String connectionUrl, String publicationName, Consumer<String> warnings) {
-            connectorCalls.add("check " + sourceName);
-            return List.of(new TableSchema(
-                    0,
-                    1,
-                    "sales",
-                    "orders",
-                    List.of(new ColumnSchema(9, "id", DataType.BIGINT, false, null)),
-                    List.of(9)));
-        }
-
-        @Override
-        public void checkConnectionChange(int sourceId, PostgresOrigin origin) {
-            connectorCalls.add("change");
-        }
-
-        @Override
-        public void releaseSource(int sourceId, String sourceName, PostgresOrigin origin) {
-            connectorCalls.add("release " + origin.connectionUrl());
-        }
     }
 }

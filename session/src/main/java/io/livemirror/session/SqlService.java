@@ -57,7 +57,7 @@ public final class SqlService implements AutoCloseable {
         NodeReporter reporter = new NodeReporter(environment, registry);
         statusExchange = new StatusExchange(environment.transport(), environment.catalogService(), reporter);
         sourceStatements = new SourceStatements(
-                environment.connector(),
+                environment.connectors(),
                 environment.watermarks(),
                 new SourceReadiness(statusExchange, environment.resources())::requireReady);
         systemTables = new SystemTables(statusExchange, environment.resources());

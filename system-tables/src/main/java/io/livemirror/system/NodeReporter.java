@@ -32,7 +32,7 @@ public final class NodeReporter {
         return new Report(
                 topic == Topic.NODE ? measureHealth() : null,
                 topic == Topic.STORES ? listTables(request.tableIds()) : Map.of(),
-                topic == Topic.STORES ? environment.connector().listLocalStatuses() : List.of(),
+                topic == Topic.STORES ? environment.connectors().listLocalStatuses() : List.of(),
                 topic == Topic.SESSIONS ? sessions.listSessions() : List.of(),
                 topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
                 request.signal() == null ? null : sessions.applySignal(request.signal()));

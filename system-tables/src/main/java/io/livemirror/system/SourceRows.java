@@ -4,7 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
+import io.livemirror.cluster.connector.ConnectorStatus;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.sql.pgcatalog.VirtualRow;
@@ -110,17 +110,19 @@ final class SourceRows {
                 .setValue("error", error == null || role.administrator() ? error : SystemTables.HIDDEN_TEXT)
                 .setValue("source_id", source.id())
                 .setValue("staged", source.staged())
-                .setValue("kind", source.postgres() == null ? "pushed" : "postgres")
+                .setValue(
+                        "kind",
+                        source.origin() == null ? "pushed" : source.origin().connectorName())
                 .setValue("log_node_ids", source.placement().logNodeIds())
                 .setValue("serving_node_ids", source.placement().servingNodeIds())
                 .setValue("load_progress", connector == null ? null : connector.loadProgress())
-                .setValue("retained_wal_bytes", connector == null ? null : connector.retainedWalBytes());
+                .setValue("retained_wal_bytes", connector == null ? null : connector.retainedLogBytes());
     }
 
     private @Nullable String findError(
             SourceDefinition source, SourceStatus status, @Nullable ConnectorStatus connector) {
         if (isPaused(source)) {
-            return "this cluster was restored or copied, and does not own the source's replication slot; run ALTER SOURCE ... RESUME";
+            return "this cluster was restored or copied, and the source's subscription belongs to the original; run ALTER SOURCE ... RESUME";
         }
         if (connector != null && connector.error() != null) {
             return connector.error();
@@ -149,9 +151,7 @@ final class SourceRows {
     }
 
     private boolean isPaused(SourceDefinition source) {
-        return !source.finished()
-                && source.postgres() != null
-                && source.postgres().isPaused(catalog);
+        return !source.finished() && source.origin() != null && source.origin().isPaused(catalog);
     }
 
     private List<String> listTableNames(SourceDefinition source, TableState state) {

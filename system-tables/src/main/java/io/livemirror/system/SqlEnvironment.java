@@ -1,7 +1,7 @@
 package io.livemirror.system;
 
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.query.QueryGateway;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.time.Clock;
@@ -18,5 +18,5 @@ public record SqlEnvironment(
         ClusterWatermarks watermarks,
         Transport transport,
         NodeResources resources,
-        SourceConnector connector,
+        ConnectorHost connectors,
         Clock clock) {}

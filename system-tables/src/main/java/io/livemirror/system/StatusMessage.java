@@ -1,6 +1,6 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
+import io.livemirror.cluster.connector.ConnectorStatus;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.memory.MemoryUsage;

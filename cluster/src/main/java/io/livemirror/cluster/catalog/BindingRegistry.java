@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mirrored tables that PostgreSQL sources fill.
+ * The mirrored tables that connectors fill.
  *
  * @param origins by table id
  * @param droppedTables the published tables that an operator has dropped, by name, each with its excluded column names

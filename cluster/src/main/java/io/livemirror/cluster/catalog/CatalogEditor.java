@@ -48,9 +48,9 @@ public final class CatalogEditor {
     }
 
     /** Adds a source on the least loaded nodes. */
-    public SourceDefinition createSource(String name, boolean staged, @Nullable PostgresOrigin postgres) {
+    public SourceDefinition createSource(String name, boolean staged, @Nullable SourceOrigin origin) {
         Placement placement = InitialPlacement.choose(getCatalog());
-        SourceDefinition source = new SourceDefinition(allocateId(), name, staged, false, placement, postgres);
+        SourceDefinition source = new SourceDefinition(allocateId(), name, staged, false, placement, origin);
         putSource(source);
         return source;
     }

@@ -29,7 +29,7 @@ public final class CatalogStore {
     public static final String OWNER_PREFIX = "owner/";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStore.class);
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final String KEY_PREFIX = "catalog/";
     private static final Pattern KEY_PATTERN = Pattern.compile(KEY_PREFIX + "\\d{12}");
@@ -63,7 +63,12 @@ public final class CatalogStore {
                     "object %s has format version %d, and this release reads versions 1 to %d"
                             .formatted(key, formatVersion, FORMAT_VERSION));
         }
-        return MAPPER.readValue(content, HEADER_BYTES, content.length - HEADER_BYTES, Catalog.class);
+        int jsonBytes = content.length - HEADER_BYTES;
+        return formatVersion < 3
+                ? MAPPER.treeToValue(
+                        CatalogMigration.convertOrigins(MAPPER.readTree(content, HEADER_BYTES, jsonBytes)),
+                        Catalog.class)
+                : MAPPER.readValue(content, HEADER_BYTES, jsonBytes, Catalog.class);
     }
 
     /** Returns false if another node has written this version. */

@@ -4,7 +4,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
 
-/** Columns that PostgreSQL sources fill but queries do not see, such as one that only some shards have dropped. */
+/** Columns that connectors fill but queries do not see, such as one that only some shards have dropped. */
 public final class HiddenColumns {
     private static final String NAME_PREFIX = "........hidden.";
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param staged whether queries ignore the source
  * @param finished whether FINISH was requested; it takes effect once the source's log records it
- * @param postgres the database that a node follows, or null if a client pushes the log
+ * @param origin the database that a node follows, or null if a client pushes the log
  */
 public record SourceDefinition(
         int id,
@@ -15,20 +15,20 @@ public record SourceDefinition(
         boolean staged,
         boolean finished,
         Placement placement,
-        @Nullable PostgresOrigin postgres) {
+        @Nullable SourceOrigin origin) {
     public SourceDefinition withStaged(boolean isStaged) {
-        return new SourceDefinition(id, name, isStaged, finished, placement, postgres);
+        return new SourceDefinition(id, name, isStaged, finished, placement, origin);
     }
 
     public SourceDefinition withFinished(boolean isFinished) {
-        return new SourceDefinition(id, name, staged, isFinished, placement, postgres);
+        return new SourceDefinition(id, name, staged, isFinished, placement, origin);
     }
 
     public SourceDefinition withPlacement(Placement newPlacement) {
-        return new SourceDefinition(id, name, staged, finished, newPlacement, postgres);
+        return new SourceDefinition(id, name, staged, finished, newPlacement, origin);
     }
 
-    public SourceDefinition withPostgres(PostgresOrigin origin) {
-        return new SourceDefinition(id, name, staged, finished, placement, origin);
+    public SourceDefinition withOrigin(SourceOrigin newOrigin) {
+        return new SourceDefinition(id, name, staged, finished, placement, newOrigin);
     }
 }

@@ -6,7 +6,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table as one PostgreSQL source defines it, and the mirrored column that each of its columns fills.
+ * A table as one source's database defines it, and the mirrored column that each of its columns fills.
  *
  * @param name the table's name on the source; see {@link BindingRegistry#formatName}
  * @param keyColumnIds the mirrored columns that identify its rows; none if it has no usable key

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the PostgreSQL sources of one mirrored table know of each other. It can still list sources that were dropped.
+ * What the connectors of the sources of one mirrored table know of each other. It can still list sources that were dropped.
  *
  * @param groups each distinct binding once, because shards differ only during a migration
  * @param validFromMicros by source id, the oldest snapshot at which its rows agree with its binding, or {@link #UNSEEN}
@@ -76,11 +76,11 @@ public record TableOrigin(
             masks.removeIf(mask -> !sourceIds.contains(mask.sourceId()));
         }
 
-        /** Makes queries fail until each PostgreSQL source has begun its load, or found that it lacks the table. */
+        /** Makes queries fail until each source with a connector has begun its load, or found that it lacks the table. */
         public void markUnseen(Catalog catalog) {
             masks.clear();
             for (SourceDefinition source : catalog.sources().values()) {
-                if (source.postgres() != null && !source.finished()) {
+                if (source.origin() != null && !source.finished()) {
                     validFromMicros.put(source.id(), UNSEEN);
                 } else {
                     bindings.remove(source.id());

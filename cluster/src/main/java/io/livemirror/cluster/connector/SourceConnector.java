@@ -1,48 +1,41 @@
 package io.livemirror.cluster.connector;
 
-import io.livemirror.cluster.catalog.PostgresOrigin;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The work on a PostgreSQL server that DDL on a source {@code FROM POSTGRES} needs. Methods run on the session's thread,
- * may block, and throw a {@code LivemirrorException} whose message never contains the password. The session adds,
- * changes and removes the source in the catalog, and the connector's replication follows the catalog.
+ * One node's access to the databases of one kind. Thread-safe. Unless stated otherwise, a method runs on a SQL session's
+ * thread, may block, and throws a {@code LivemirrorException} whose message never contains the password.
  */
 public interface SourceConnector {
-    /**
-     * What {@code system.sources} shows about one source that a node follows.
-     *
-     * @param loadProgress describes the initial load or reload, or is null if none is running
-     * @param retainedWalBytes the WAL that the source keeps for the replication slot, or null if unknown
-     */
-    record ConnectorStatus(
-            int sourceId,
-            @Nullable String loadProgress,
-            @Nullable Long retainedWalBytes,
-            @Nullable String error) {}
-
-    /** Returns the sources that this node follows now. It does not block, and any thread may call it. */
-    List<ConnectorStatus> listLocalStatuses();
+    /** Returns the options that CREATE SOURCE accepts besides {@code staged}. */
+    List<String> listOptionNames();
 
     /**
-     * Checks the server's settings, privileges and keys before CREATE SOURCE, and returns the published tables. Table
-     * ids are ignored: the session creates the missing schemas and tables together with the source.
+     * Checks {@code options} and the database before CREATE SOURCE, and returns the tables to mirror. Their ids are
+     * ignored: the session creates the missing schemas and tables together with the source.
      */
     List<TableSchema> checkSource(
-            String sourceName, String connectionUrl, String publicationName, Consumer<String> warnings);
+            String sourceName, String url, Map<String, String> options, Consumer<String> warnings);
 
-    /** Returns the form of {@code connectionUrl} that the catalog stores. */
-    String encryptUrl(String connectionUrl);
+    /**
+     * Starts to follow a source whose log this node holds. It must not block or throw. A new URL, owner or generation
+     * in {@code origin} replaces the follower.
+     */
+    SourceFollower followSource(int sourceId, String sourceName, SourceOrigin origin);
 
-    /** Makes every copy of a stored URL unreadable. */
-    void eraseUrl(String storedUrl);
+    /** Checks, before ALTER SOURCE ... CONNECTION, that the database at {@code origin} continues the history. */
+    void checkConnectionChange(int sourceId, SourceOrigin origin);
 
-    /** Checks, before ALTER SOURCE ... CONNECTION, that the server at {@code origin} continues the history. */
-    void checkConnectionChange(int sourceId, PostgresOrigin origin);
+    /**
+     * Removes the subscription of {@code origin} if this cluster owns it. The source was dropped, finished or reloaded
+     * from another database.
+     */
+    void releaseSource(int sourceId, String sourceName, SourceOrigin origin);
 
-    /** Drops the slot of {@code origin} if this cluster owns it. The source was dropped, finished or reloaded from another server. */
-    void releaseSource(int sourceId, String sourceName, PostgresOrigin origin);
+    /** Returns an imperative clause that tells an operator how to remove the subscription of {@code origin}. */
+    String formatReleaseAdvice(int sourceId, SourceOrigin origin);
 }

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Refuses a scan of a table or a column that one of the query's PostgreSQL sources has, but does not fill. */
+/** Refuses a scan of a table or a column that one of the query's source databases has, but does not fill. */
 final class BindingChecker {
     private BindingChecker() {}
 

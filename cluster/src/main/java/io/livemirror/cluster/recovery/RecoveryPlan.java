@@ -132,7 +132,7 @@ record RecoveryPlan(
     }
 
     private String describeRemedy(long sequence) {
-        return source.postgres() == null
+        return source.origin() == null
                 ? "send again from sequence %d.".formatted(sequence + 1)
                 : "if system.sources.error then reports missing changes, run ALTER SOURCE ... RELOAD.";
     }

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,12 +10,16 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogServiceTest {
     private final MemoryObjectStore store = new MemoryObjectStore();
@@ -31,9 +36,9 @@ class CatalogServiceTest {
             editor.createSource(
                     "shard",
                     true,
-                    new PostgresOrigin(
+                    new SourceOrigin(
+                            "postgres",
                             "postgresql://localhost/db",
-                            "mirror",
                             Map.of("load_connections", "4"),
                             Map.of(3, 1),
                             "owner",
@@ -42,6 +47,40 @@ class CatalogServiceTest {
                     editor.allocateId(), "public", "v", List.of("id"), "SELECT id FROM t", List.of(2)));
         });
         assertThat(new CatalogService(store).getCatalog()).isEqualTo(written);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"1; ''; ; 0", "2; ,\"slotOwnerId\":\"owner\",\"slotGeneration\":2; owner; 2"})
+    void earlierFormatKeepsItsOrigins(
+            int formatVersion, String slotFields, String expectedOwnerId, int expectedGeneration) throws IOException {
+        byte[] current = CatalogStore.encodeCatalog(new CatalogService(store).update(editor -> {
+            editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
+            editor.createSource("shard", false, null);
+        }));
+        String earlierOrigin = """
+    "postgres":{"connectionUrl":"url","publicationName":"mirror","options":{"staged":"true"},"reloadCounts":{"3":1}%s}""".formatted(slotFields);
+        byte[] json = new String(current, 8, current.length - 8, UTF_8)
+                .replace("\"origin\":null", earlierOrigin)
+                .getBytes(UTF_8);
+        CRC32C checksum = new CRC32C();
+        checksum.update(json);
+        ByteBuffer content = ByteBuffer.allocate(8 + json.length)
+                .putInt(formatVersion)
+                .putInt((int) checksum.getValue())
+                .put(json);
+
+        assertThat(CatalogStore.decodeCatalog(content.array(), "test")
+                        .findSource("shard")
+                        .origin())
+                .isEqualTo(new SourceOrigin(
+                        "postgres",
+                        "url",
+                        Map.of("publication", "mirror", "staged", "true"),
+                        Map.of(3, 1),
+                        expectedOwnerId,
+                        expectedGeneration));
     }
 
     @Test

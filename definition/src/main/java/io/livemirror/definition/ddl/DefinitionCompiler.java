@@ -72,7 +72,7 @@ public final class DefinitionCompiler {
             case CreateSource create -> sources.compileCreate(create, catalog);
             case ActivateSource activate -> sources.compileActivate(activate, catalog);
             case ReloadSource reload -> SourceStatements.compileSourceReload(reload);
-            case ResumeSource resume -> SourceStatements.compileResume(resume);
+            case ResumeSource resume -> sources.compileResume(resume);
             case FinishSource finish -> SourceStatements.compileFinish(finish);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
             case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);

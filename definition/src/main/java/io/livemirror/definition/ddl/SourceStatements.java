@@ -4,10 +4,11 @@ import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.source.CatalogBarrier;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -25,6 +26,7 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -44,20 +46,20 @@ public final class SourceStatements {
     private static final long PROPAGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private interface OriginEdit {
-        PostgresOrigin editOrigin(PostgresOrigin origin, Catalog catalog, Consumer<String> notices);
+        SourceOrigin editOrigin(SourceOrigin origin, Catalog catalog, Consumer<String> notices);
     }
 
-    private final SourceConnector connector;
+    private final ConnectorHost connectors;
     private final ClusterWatermarks watermarks;
     private final BiConsumer<Catalog, SourceDefinition> readinessCheck;
 
     /** {@code readinessCheck} fails for a staged source that would make queries fail. */
     public SourceStatements(
-            SourceConnector connector,
+            ConnectorHost connectors,
             ClusterWatermarks watermarks,
             BiConsumer<Catalog, SourceDefinition> readinessCheck) {
         this.readinessCheck = readinessCheck;
-        this.connector = connector;
+        this.connectors = connectors;
         this.watermarks = watermarks;
     }
 
@@ -70,20 +72,24 @@ public final class SourceStatements {
             if (isFinishedNow && !waitUntil(() -> isFinished(previous.id()), deadlineNanos)) {
                 warnings.accept("source \"" + previous.name() + "\" is finished once its log is available");
             }
-            PostgresOrigin origin = previous.postgres();
+            SourceOrigin origin = previous.origin();
             if (origin == null) {
                 continue;
             }
-            PostgresOrigin next = current == null ? null : current.postgres();
+            SourceOrigin next = current == null ? null : current.origin();
             boolean isUrlReplaced = next == null || !next.connectionUrl().equals(origin.connectionUrl());
-            // After CONNECTION ... RELOAD, the old slot can be on a server to which no session connects again.
-            if (next == null || isFinishedNow || (isUrlReplaced && next.slotGeneration() != origin.slotGeneration())) {
-                runOrWarn(() -> connector.releaseSource(previous.id(), previous.name(), origin), warnings);
+            // After CONNECTION ... RELOAD, no follower connects to the database of the old subscription.
+            if (next == null || isFinishedNow || (isUrlReplaced && next.generation() != origin.generation())) {
+                runOrWarn(() -> getConnector(origin).releaseSource(previous.id(), previous.name(), origin), warnings);
             }
             if (isUrlReplaced) {
-                runOrWarn(() -> connector.eraseUrl(origin.connectionUrl()), warnings);
+                runOrWarn(() -> connectors.getCipher().eraseUrl(origin.connectionUrl()), warnings);
             }
         }
+    }
+
+    private SourceConnector getConnector(SourceOrigin origin) {
+        return connectors.getConnector(origin.connectorName());
     }
 
     private static void runOrWarn(Runnable action, Consumer<String> warnings) {
@@ -101,20 +107,23 @@ public final class SourceStatements {
                     SqlState.INVALID_NAME,
                     "source name \"" + name + "\" has a comma or outer spaces, so snapshot_sources could not list it");
         }
-        boolean staged = parseOptions(create.options(), create.postgresUrl() != null);
-        if (create.postgresUrl() != null && create.publication() == null) {
-            throw new LivemirrorException(SqlState.SYNTAX_ERROR, "a source FROM POSTGRES needs PUBLICATION 'name'");
-        }
-        String url = catalog.findSource(name) == null ? create.postgresUrl() : null;
+        SourceDatabase database = create.database();
+        boolean staged = parseOptions(
+                create.options(),
+                database == null
+                        ? List.of()
+                        : connectors.getConnector(database.connectorName()).listOptionNames());
         List<String> warnings = new ArrayList<>();
-        List<TableSchema> publishedTables = url == null
+        List<TableSchema> publishedTables = database == null || catalog.findSource(name) != null
                 ? List.of()
-                : connector.checkSource(name, url, Objects.requireNonNull(create.publication()), warnings::add);
-        PostgresOrigin origin = create.postgresUrl() == null
+                : connectors
+                        .getConnector(database.connectorName())
+                        .checkSource(name, database.url(), create.options(), warnings::add);
+        SourceOrigin origin = database == null
                 ? null
-                : new PostgresOrigin(
-                        connector.encryptUrl(create.postgresUrl()),
-                        Objects.requireNonNull(create.publication()),
+                : new SourceOrigin(
+                        database.connectorName(),
+                        connectors.getCipher().encryptUrl(database.url()),
                         create.options(),
                         Map.of(),
                         catalog.identity().incarnationId(),
@@ -150,46 +159,50 @@ public final class SourceStatements {
     }
 
     CatalogChange compileConnectionChange(SetSourceConnection change, Catalog catalog) {
-        SourceDefinition source = getPostgresSource(catalog, change.name());
-        String storedUrl = connector.encryptUrl(change.postgresUrl());
-        OriginEdit edit = (origin, current, _) ->
-                (change.reloads() ? replaceSlot(change.name(), origin, current) : origin).withConnectionUrl(storedUrl);
-        connector.checkConnectionChange(
-                source.id(), edit.editOrigin(Objects.requireNonNull(source.postgres()), catalog, _ -> {}));
+        SourceDefinition source = getFollowedSource(catalog, change.name());
+        String storedUrl = connectors.getCipher().encryptUrl(change.url());
+        OriginEdit edit = (origin, current, _) -> (change.reloads()
+                        ? replaceSubscription(change.name(), origin, current)
+                        : origin)
+                .withConnectionUrl(storedUrl);
+        SourceOrigin edited = edit.editOrigin(Objects.requireNonNull(source.origin()), catalog, _ -> {});
+        getConnector(edited).checkConnectionChange(source.id(), edited);
         return compileOriginEdit(change.name(), edit);
     }
 
     static CatalogChange compileSourceReload(ReloadSource reload) {
-        return compileOriginEdit(reload.name(), (origin, catalog, _) -> replaceSlot(reload.name(), origin, catalog));
+        return compileOriginEdit(
+                reload.name(), (origin, catalog, _) -> replaceSubscription(reload.name(), origin, catalog));
     }
 
-    static CatalogChange compileResume(ResumeSource resume) {
+    CatalogChange compileResume(ResumeSource resume) {
         return compileOriginEdit(resume.name(), (origin, catalog, notices) -> {
             if (!origin.isPaused(catalog)) {
                 notices.accept("source \"" + resume.name() + "\" is not paused");
                 return origin;
             }
-            notices.accept(
-                    "the source is loaded again through a new replication slot; if the original cluster no longer exists, drop its slot on the server");
-            return origin.withNewSlot(catalog);
+            int sourceId = CatalogObjects.getSource(catalog, resume.name()).id();
+            notices.accept("the source is loaded again; if the original cluster no longer exists, "
+                    + getConnector(origin).formatReleaseAdvice(sourceId, origin));
+            return origin.withNewSubscription(catalog);
         });
     }
 
-    private static PostgresOrigin replaceSlot(String sourceName, PostgresOrigin origin, Catalog catalog) {
+    private static SourceOrigin replaceSubscription(String sourceName, SourceOrigin origin, Catalog catalog) {
         if (origin.isPaused(catalog)) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "source \"" + sourceName + "\" is paused; run ALTER SOURCE ... RESUME, which also reloads it");
         }
-        return origin.withNewSlot(catalog);
+        return origin.withNewSubscription(catalog);
     }
 
     private static CatalogChange compileOriginEdit(String sourceName, OriginEdit edit) {
         return new CatalogChange("ALTER SOURCE", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
-            SourceDefinition source = getPostgresSource(catalog, sourceName);
+            SourceDefinition source = getFollowedSource(catalog, sourceName);
             editor.putSource(
-                    source.withPostgres(edit.editOrigin(Objects.requireNonNull(source.postgres()), catalog, notices)));
+                    source.withOrigin(edit.editOrigin(Objects.requireNonNull(source.origin()), catalog, notices)));
         });
     }
 
@@ -199,9 +212,9 @@ public final class SourceStatements {
             int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
                     .schema()
                     .id();
-            SourceDefinition source = getPostgresSource(catalog, reload.name());
-            editor.putSource(source.withPostgres(
-                    Objects.requireNonNull(source.postgres()).withReload(tableId)));
+            SourceDefinition source = getFollowedSource(catalog, reload.name());
+            editor.putSource(
+                    source.withOrigin(Objects.requireNonNull(source.origin()).withReload(tableId)));
             TableOrigin.Builder origin =
                     new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
             origin.awaitedSourceIds.remove(source.id());
@@ -209,12 +222,12 @@ public final class SourceStatements {
         });
     }
 
-    private static SourceDefinition getPostgresSource(Catalog catalog, String name) {
+    private static SourceDefinition getFollowedSource(Catalog catalog, String name) {
         SourceDefinition source = CatalogObjects.getSource(catalog, name);
-        if (source.postgres() == null) {
+        if (source.origin() == null) {
             throw new LivemirrorException(
                     SqlState.WRONG_OBJECT_TYPE,
-                    "source \"" + name + "\" is not FROM POSTGRES: its client connects, and reloads with load_begin");
+                    "source \"" + name + "\" has no connector: its client connects, and reloads with load_begin");
         }
         if (source.finished()) {
             throw new LivemirrorException(
@@ -289,10 +302,9 @@ public final class SourceStatements {
                 .toList();
     }
 
-    /** Validates all options, and returns whether the source is staged. */
-    private static boolean parseOptions(Map<String, String> options, boolean isPostgres) {
-        List<String> names = Stream.concat(
-                        Stream.of("staged"), isPostgres ? PostgresSourceOptions.NAMES.stream() : Stream.empty())
+    /** Validates the names of all options, and returns whether the source is staged. */
+    private static boolean parseOptions(Map<String, String> options, List<String> connectorOptionNames) {
+        List<String> names = Stream.concat(Stream.of("staged"), connectorOptionNames.stream())
                 .toList();
         for (String name : options.keySet()) {
             if (!names.contains(name)) {
@@ -301,7 +313,6 @@ public final class SourceStatements {
                         "unrecognized source option \"" + name + "\"; expected one of " + names);
             }
         }
-        PostgresSourceOptions.parse(options);
         return Settings.parseBooleanOption("staged", options.getOrDefault("staged", "false"));
     }
 

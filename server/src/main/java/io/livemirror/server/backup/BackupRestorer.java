@@ -101,7 +101,7 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         if (source.finished()) {
             return "Source %s is finished.".formatted(source.name());
         }
-        return source.postgres() != null
+        return source.origin() != null
                 ? "Source %s waits for ALTER SOURCE ... RESUME.".formatted(source.name())
                 : "Source %s continues with sequence %d."
                         .formatted(

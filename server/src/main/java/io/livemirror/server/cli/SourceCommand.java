@@ -2,19 +2,14 @@ package io.livemirror.server.cli;
 
 import io.livemirror.client.IngestClient;
 import io.livemirror.client.SourceWriter;
-import io.livemirror.connector.postgres.SourceComparer;
-import io.livemirror.connector.postgres.source.Publication;
-import io.livemirror.connector.postgres.source.PublishedTable;
-import io.livemirror.connector.postgres.source.SourceChecker;
-import io.livemirror.connector.postgres.source.SourceConnection;
-import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.cluster.connector.ConnectorFactory.CheckReport;
 import io.livemirror.server.load.CsvOptions;
 import io.livemirror.server.load.FileLoader;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,29 +17,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code livemirror source}. */
-@Command(name = "source", description = "Checks and compares PostgreSQL sources, and loads files into pushed sources.")
+@Command(name = "source", description = "Checks and compares source databases, and loads files into pushed sources.")
 final class SourceCommand {
-    private static final String URL_DESCRIPTION = "postgresql://user:password@host:port/database";
-
-    @Command(
-            name = "check",
-            description = "Checks a PostgreSQL server's settings, privileges and keys without changing it.")
-    int checkSource(
-            @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
-            @Option(
-                            names = "--publication",
-                            paramLabel = "NAME",
-                            description = "The publication to check; all if it is omitted.")
-                    @Nullable
-                    String publicationName) {
-        SourceChecker.Report report = SourceChecker.checkServer(
-                new SourceServer(url), publicationName == null ? List.of() : List.of(publicationName));
-        Stream.concat(report.warnings().stream(), report.referenceTableWarnings().stream())
-                .forEach(warning -> System.err.println("warning: " + warning));
+    @Command(name = "check", description = "Checks a database's settings, privileges and keys without changing it.")
+    int checkSource(@Mixin DatabaseOptions database) {
+        CheckReport report = database.getConnectorFactory().checkDatabase(database.getUrl(), database.getOptions());
+        report.warnings().forEach(warning -> System.err.println("warning: " + warning));
         report.problems().forEach(problem -> System.err.println("livemirror: " + problem));
         if (report.problems().isEmpty()) {
-            System.out.println("The source can be mirrored. Published tables: "
-                    + report.tables().size());
+            System.out.println("The source can be mirrored. Published tables: " + report.tableCount());
         }
         return report.problems().isEmpty() ? 0 : 1;
     }
@@ -53,31 +34,19 @@ final class SourceCommand {
             name = "compare",
             description = "Compares row counts and checksums of each published table with the mirror's.")
     int compareSource(
-            @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
+            @Mixin DatabaseOptions database,
             @Option(
                             names = "--source",
                             required = true,
                             paramLabel = "NAME",
                             description = "The source's name in the mirror.")
                     String sourceName,
-            @Option(
-                            names = "--publication",
-                            required = true,
-                            paramLabel = "NAME",
-                            description = "The source's publication.")
-                    String publicationName,
             @Mixin SqlServerOptions mirrorServer)
             throws SQLException {
-        boolean isEqual = true;
-        try (SourceConnection source = new SourceServer(url).connect(SourceServer.Purpose.BULK);
-                SourceConnection mirror = new SourceConnection(mirrorServer.connect(new Properties()))) {
-            SourceComparer comparer = new SourceComparer(source, mirror, sourceName);
-            for (PublishedTable table :
-                    Publication.read(source, publicationName).tables()) {
-                SourceComparer.Result result = comparer.compareTable(table);
-                System.out.println(table.schemaName() + "." + table.name() + ": " + formatResult(result));
-                isEqual &= result.differentBucketCount() == 0;
-            }
+        boolean isEqual;
+        try (Connection mirror = mirrorServer.connect(new Properties())) {
+            isEqual = database.getConnectorFactory()
+                    .compareTables(database.getUrl(), database.getOptions(), mirror, sourceName, System.out::println);
         }
         if (!isEqual) {
             System.err.println(
@@ -131,19 +100,5 @@ final class SourceCommand {
                     "{\"row_count\":%d,\"saved_sequence\":%d}".formatted(rowCount, writer.getSavedSequence()));
         }
         return 0;
-    }
-
-    private static String formatResult(SourceComparer.Result result) {
-        String verdict = result.differentBucketCount() == 0
-                ? "equal"
-                : "%d of %d key buckets differ".formatted(result.differentBucketCount(), SourceComparer.BUCKET_COUNT);
-        return "%s; %d rows in the source, %d in the mirror%s"
-                .formatted(
-                        verdict,
-                        result.sourceRowCount(),
-                        result.mirrorRowCount(),
-                        result.skippedColumnNames().isEmpty()
-                                ? ""
-                                : "; the mirror lacks the columns " + result.skippedColumnNames());
     }
 }

@@ -159,10 +159,11 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "role \"%s\" may not ingest into source \"%s\"".formatted(role.name(), source.name()));
         }
-        if (source.postgres() != null) {
+        if (source.origin() != null) {
             throw new LivemirrorException(
                     SqlState.WRONG_OBJECT_TYPE,
-                    "source \"%s\" follows PostgreSQL, so a client cannot push its log".formatted(source.name()));
+                    "source \"%s\" is followed by connector \"%s\", so a client cannot push its log"
+                            .formatted(source.name(), source.origin().connectorName()));
         }
     }
 

@@ -7,6 +7,9 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.connector.ConnectorHost;
+import io.livemirror.cluster.connector.ConnectorServices;
+import io.livemirror.cluster.connector.UrlCipher;
 import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
 import io.livemirror.cluster.placement.Balancer;
@@ -20,8 +23,6 @@ import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.cluster.source.host.SourceNode;
-import io.livemirror.connector.postgres.PostgresConnector;
-import io.livemirror.connector.postgres.UrlCipher;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.ThreadPriority;
@@ -156,11 +157,12 @@ final class Node {
                 host.getWatermarks(),
                 host,
                 host.getPins()));
-        PostgresConnector connector = addService(PostgresConnector.start(
-                config.node().id(), catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool")));
+        ConnectorHost connectors = addService(ConnectorHost.start(
+                config.node().id(),
+                new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         SqlService sql = addService(new SqlService(new SqlEnvironment(
-                catalogs, queries, host.getWatermarks(), transport, resources, connector, Clock.SYSTEM)));
+                catalogs, queries, host.getWatermarks(), transport, resources, connectors, Clock.SYSTEM)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
         addService(Balancer.start(catalogs, transport, () -> host.callNode(LoadReport::collect)));
         PeerCalls peerCalls = new PeerCalls(transport);

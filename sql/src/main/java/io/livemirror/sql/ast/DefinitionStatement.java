@@ -65,22 +65,21 @@ public sealed interface DefinitionStatement extends Statement {
     /**
      * CREATE SOURCE.
      *
-     * @param postgresUrl null for a source whose log a client pushes
-     * @param options the WITH clause by lower-case name; an option without a value is {@code true}
+     * @param database null for a source whose log a client pushes
+     * @param options the clauses after the URL and the WITH options, by lower-case name; one without a value is {@code true}
      */
     record CreateSource(
-            String name,
-            boolean ifNotExists,
-            @Nullable String postgresUrl,
-            @Nullable String publication,
-            Map<String, String> options)
+            String name, boolean ifNotExists, @Nullable SourceDatabase database, Map<String, String> options)
             implements DefinitionStatement {}
+
+    /** {@code FROM connectorName 'url'}. */
+    record SourceDatabase(String connectorName, String url) {}
 
     record ActivateSource(String name) implements DefinitionStatement {}
 
     record FinishSource(String name) implements DefinitionStatement {}
 
-    record SetSourceConnection(String name, String postgresUrl, boolean reloads) implements DefinitionStatement {}
+    record SetSourceConnection(String name, String url, boolean reloads) implements DefinitionStatement {}
 
     record ReloadSource(String name) implements DefinitionStatement {}
 

@@ -19,6 +19,7 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.RoleOptions;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.SessionStatement;
 import io.livemirror.sql.ast.Statement;
@@ -92,16 +93,14 @@ final class DefinitionParser {
     private DefinitionStatement parseCreateSource() {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         String name = tokens.readIdentifier();
-        String postgresUrl = null;
-        String publication = null;
-        if (tokens.accept("from")) {
-            if (!tokens.accept("postgres")) {
-                throw tokens.createUnsupportedClause("CREATE SOURCE FROM");
-            }
-            postgresUrl = tokens.readString();
-            publication = tokens.accept("publication") ? tokens.readOptionValue() : null;
-        }
+        SourceDatabase database = null;
         Map<String, String> options = new LinkedHashMap<>();
+        if (tokens.accept("from")) {
+            database = new SourceDatabase(tokens.readIdentifier(), tokens.readString());
+            while (!tokens.isAtStatementEnd() && !tokens.isAt("with")) {
+                options.put(tokens.readIdentifier(), tokens.readOptionValue());
+            }
+        }
         if (tokens.accept("with")) {
             tokens.expect("(");
             do {
@@ -109,7 +108,7 @@ final class DefinitionParser {
             } while (tokens.accept(","));
             tokens.expect(")");
         }
-        return new CreateSource(name, ifNotExists, postgresUrl, publication, options);
+        return new CreateSource(name, ifNotExists, database, options);
     }
 
     private DefinitionStatement parseAlter() {

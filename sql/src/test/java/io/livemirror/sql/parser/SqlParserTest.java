@@ -12,6 +12,7 @@ import io.livemirror.sql.ast.DefinitionStatement.CreateView;
 import io.livemirror.sql.ast.DefinitionStatement.Grant;
 import io.livemirror.sql.ast.DefinitionStatement.GrantTarget;
 import io.livemirror.sql.ast.DefinitionStatement.RoleOptions;
+import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
 import io.livemirror.sql.ast.ParsedStatement;
 import io.livemirror.sql.ast.SessionStatement.Begin;
 import io.livemirror.sql.ast.SessionStatement.Fetch;
@@ -92,7 +93,11 @@ class SqlParserTest {
                 .extracting(column -> column.type().name() + column.type().modifiers() + column.notNull())
                 .containsExactly("int4[]true", "numeric[7, 3]true");
         assertThat(parseStatement("CREATE SOURCE s FROM POSTGRES 'url' PUBLICATION 'p' WITH (staged = true)"))
-                .isEqualTo(new CreateSource("s", false, "url", "p", Map.of("staged", "true")));
+                .isEqualTo(new CreateSource(
+                        "s",
+                        false,
+                        new SourceDatabase("postgres", "url"),
+                        Map.of("publication", "p", "staged", "true")));
         assertThat(parseStatement("CREATE USER u WITH PASSWORD 'p' NOSUPERUSER"))
                 .isEqualTo(new CreateRole("u", new RoleOptions(true, false, "p")));
         assertThat(((CreateView) parseStatement("CREATE VIEW v AS SELECT  1 -- end")).queryText())

@@ -3,9 +3,9 @@ package io.livemirror.connector.postgres.schema;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.catalog.ViewDefinition;
 
@@ -28,12 +28,12 @@ final class TableReplacement {
                     .toList()));
         }
         for (SourceDefinition source : catalog.sources().values()) {
-            PostgresOrigin origin = source.postgres();
+            SourceOrigin origin = source.origin();
             if (origin != null) {
                 for (int count = origin.reloadCounts().getOrDefault(oldId, 0); count > 0; count--) {
                     origin = origin.withReload(newId);
                 }
-                editor.putSource(source.withPostgres(origin));
+                editor.putSource(source.withOrigin(origin));
             }
         }
         removeTable(editor, oldId);

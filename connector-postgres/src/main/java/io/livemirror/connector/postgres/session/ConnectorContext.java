@@ -1,13 +1,12 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceServer;
-import io.livemirror.definition.ddl.PostgresSourceOptions;
 import java.nio.file.Path;
 
 /** One source with one connection URL, and the services of the node that follows it. */
@@ -15,7 +14,7 @@ public record ConnectorContext(
         int sourceId,
         String sourceName,
         SourceServer server,
-        String publicationName,
+
         PostgresSourceOptions options,
         ReplicationSlot slot,
         CatalogService catalogs,
@@ -25,7 +24,7 @@ public record ConnectorContext(
         Path spoolDirectory) {
     int getReloadCount(int tableId) {
         SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
-        PostgresOrigin origin = source == null ? null : source.postgres();
+        SourceOrigin origin = source == null ? null : source.origin();
         // A reload of the source is a reload of each table.
         return slot.generation() + (origin == null ? 0 : origin.reloadCounts().getOrDefault(tableId, 0));
     }

@@ -63,7 +63,7 @@ public final class MirrorReader {
         List<Batch> batches = new ArrayList<>();
         try {
             for (SourceDefinition source : catalog.sources().values()) {
-                if (table != null && (source.postgres() == null || source.finished())) {
+                if (table != null && (source.origin() == null || source.finished())) {
                     readRows(
                             table.schema(),
                             source.name(),

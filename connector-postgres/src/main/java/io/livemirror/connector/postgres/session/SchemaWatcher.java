@@ -127,7 +127,10 @@ final class SchemaWatcher {
             Publication confirmed = latest == null ? null : latest.publication.confirmUnchanged(connection);
             latest = latest != null && confirmed != null
                     ? new Reading(++readCount, latest.lsn, confirmed)
-                    : new Reading(++readCount, readLsn(), Publication.read(connection, context.publicationName()));
+                    : new Reading(
+                            ++readCount,
+                            readLsn(),
+                            Publication.read(connection, context.options().publicationName()));
             return latest;
         }
     }

@@ -2,7 +2,7 @@ package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
+import io.livemirror.cluster.connector.ConnectorStatus;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;

@@ -150,7 +150,7 @@ final class StreamOpener {
 
     private boolean checkPublication() throws SQLException {
         try {
-            Publication.read(control, context.publicationName());
+            Publication.read(control, context.options().publicationName());
             publicationProblem = null;
             return true;
         } catch (LivemirrorException exception) {
@@ -162,7 +162,7 @@ final class StreamOpener {
     /** The caller first checks the slot's position, because a slot that has advanced may be in use by another cluster. */
     private ReplicationStream startStream(SourceConnection replication, long startLsn) throws SQLException {
         slot.terminateSender(control);
-        return new ReplicationStream(replication, slot, context.publicationName(), startLsn);
+        return new ReplicationStream(replication, slot, context.options().publicationName(), startLsn);
     }
 
     private SourceConnection connect(Purpose purpose) throws SQLException {

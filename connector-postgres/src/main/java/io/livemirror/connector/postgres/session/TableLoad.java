@@ -100,7 +100,7 @@ final class TableLoad {
             connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
                     + " IN ACCESS SHARE MODE");
             snapshot = XidSnapshot.read(connection);
-            if (!Publication.hasTable(connection, context.publicationName(), source)) {
+            if (!Publication.hasTable(connection, context.options().publicationName(), source)) {
                 throw new LivemirrorException(
                         SqlState.SERIALIZATION_FAILURE,
                         "its definition changed as its load began, so the load will restart");

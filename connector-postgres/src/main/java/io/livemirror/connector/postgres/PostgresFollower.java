@@ -1,9 +1,9 @@
 package io.livemirror.connector.postgres;
 
-import io.livemirror.cluster.connector.SourceConnector.ConnectorStatus;
+import io.livemirror.cluster.connector.ConnectorStatus;
+import io.livemirror.cluster.connector.SourceFollower;
 import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.SourceSession;
-import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,42 +14,35 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs sessions of one source for as long as this node holds its log. Only the leader's session gets past opening the log. */
-final class SourceFollower {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SourceFollower.class);
+final class PostgresFollower implements SourceFollower {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PostgresFollower.class);
     private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration STATE_REFRESH_INTERVAL = Duration.ofSeconds(10);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
-    private final String storedUrl;
-    private final ReplicationSlot slot;
+    private final int sourceId;
     private volatile @Nullable SourceSession session;
     private volatile @Nullable String error;
     private volatile boolean isStopped;
 
     /** {@code contextFactory} can block and fail, because it decrypts the URL. */
-    SourceFollower(
-            String sourceName, String storedUrl, ReplicationSlot slot, Supplier<ConnectorContext> contextFactory) {
-        this.storedUrl = storedUrl;
-        this.slot = slot;
+    PostgresFollower(int sourceId, String sourceName, Supplier<ConnectorContext> contextFactory) {
+        this.sourceId = sourceId;
         Thread.ofVirtual().name("postgres-follower-" + sourceName).start(() -> followSource(contextFactory));
     }
 
-    boolean usesSlot(String url, ReplicationSlot currentSlot) {
-        return storedUrl.equals(url) && slot.equals(currentSlot);
-    }
-
-    /** Returns null unless this node leads the source. */
-    @Nullable
-    ConnectorStatus findStatus() {
+    @Override
+    public @Nullable ConnectorStatus findStatus() {
         SourceSession current = session;
         if (current == null) {
-            return error == null ? null : new ConnectorStatus(slot.sourceId(), null, null, error);
+            return error == null ? null : new ConnectorStatus(sourceId, null, null, error);
         }
         String currentError = current.hasProgressed() ? null : error;
         return current.isLeading() || currentError != null ? current.getStatus(currentError) : null;
     }
 
-    synchronized void stopSessions() {
+    @Override
+    public synchronized void stopFollowing() {
         isStopped = true;
         if (session != null) {
             Thread.startVirtualThread(session::stopSession);

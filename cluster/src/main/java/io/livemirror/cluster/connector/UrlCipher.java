@@ -1,9 +1,9 @@
-package io.livemirror.connector.postgres;
+package io.livemirror.cluster.connector;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.PostgresOrigin;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
@@ -54,11 +54,11 @@ public final class UrlCipher {
         catalogs.update(editor -> {
             Catalog catalog = editor.getCatalog();
             for (SourceDefinition source : catalog.sources().values()) {
-                PostgresOrigin origin = source.postgres();
+                SourceOrigin origin = source.origin();
                 try {
                     if (origin != null) {
                         editor.putSource(
-                                source.withPostgres(origin.withConnectionUrl(reencryptUrl(origin.connectionUrl()))));
+                                source.withOrigin(origin.withConnectionUrl(reencryptUrl(origin.connectionUrl()))));
                     }
                 } catch (LivemirrorException exception) {
                     LoggerFactory.getLogger(UrlCipher.class)
@@ -68,7 +68,7 @@ public final class UrlCipher {
         });
     }
 
-    String encryptUrl(String url) {
+    public String encryptUrl(String url) {
         byte[] salt = new byte[KEY_BYTES];
         RANDOM.nextBytes(salt);
         String header = FORMAT_PREFIX + UUID.randomUUID() + ":";
@@ -80,7 +80,7 @@ public final class UrlCipher {
         }
     }
 
-    String decryptUrl(String storedUrl) {
+    public String decryptUrl(String storedUrl) {
         if (!storedUrl.startsWith(FORMAT_PREFIX)) {
             return storedUrl;
         }
@@ -104,7 +104,8 @@ public final class UrlCipher {
         }
     }
 
-    void eraseUrl(String storedUrl) {
+    /** Makes every copy of {@code storedUrl} unreadable. */
+    public void eraseUrl(String storedUrl) {
         try {
             if (storedUrl.startsWith(FORMAT_PREFIX)) {
                 objectStore.delete(getSaltKey(storedUrl));

@@ -1,4 +1,4 @@
-package io.livemirror.definition.ddl;
+package io.livemirror.connector.postgres.session;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -6,15 +6,25 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The WITH options of a source FROM POSTGRES.
+ * The options of a source FROM POSTGRES.
  *
  * @param loadRowsPerSecond 0 for no limit
  */
-public record PostgresSourceOptions(int loadConnectionCount, long loadRowsPerSecond, long heartbeatIntervalMicros) {
-    static final List<String> NAMES = List.of("load_connections", "load_rows_per_second", "heartbeat_interval_ms");
+public record PostgresSourceOptions(
+        String publicationName, int loadConnectionCount, long loadRowsPerSecond, long heartbeatIntervalMicros) {
+    public static final String PUBLICATION = "publication";
+    public static final List<String> NAMES =
+            List.of(PUBLICATION, "load_connections", "load_rows_per_second", "heartbeat_interval_ms");
 
     public static PostgresSourceOptions parse(Map<String, String> options) {
+        String publicationName = options.get(PUBLICATION);
+        if (publicationName == null) {
+            throw new LivemirrorException(
+                    SqlState.SYNTAX_ERROR,
+                    "a source FROM POSTGRES needs PUBLICATION 'name', or --publication in a command");
+        }
         return new PostgresSourceOptions(
+                publicationName,
                 parseInteger(options, "load_connections", 2, 1, 32),
                 parseInteger(options, "load_rows_per_second", 0, 0, 999_999_999),
                 parseInteger(options, "heartbeat_interval_ms", 5, 1, 10_000) * 1000L);

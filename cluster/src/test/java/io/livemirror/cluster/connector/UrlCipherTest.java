@@ -1,4 +1,4 @@
-package io.livemirror.connector.postgres;
+package io.livemirror.cluster.connector;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.PostgresOrigin;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.util.Map;
@@ -33,7 +33,7 @@ class UrlCipherTest {
         CatalogService catalogs = new CatalogService(objects);
         catalogs.update(editor -> {
             editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "", false));
-            editor.createSource("shard", false, new PostgresOrigin(URL, "mirror", Map.of(), Map.of(), null, 0));
+            editor.createSource("shard", false, new SourceOrigin("test", URL, Map.of(), Map.of(), null, 0));
         });
 
         createCipher("first").encryptStoredUrls(catalogs);
@@ -45,7 +45,7 @@ class UrlCipherTest {
         assertThat(createCipher("second")
                         .decryptUrl(catalogs.getCatalog()
                                 .findSource("shard")
-                                .postgres()
+                                .origin()
                                 .connectionUrl()))
                 .isEqualTo(URL);
     }

@@ -1,0 +1,82 @@
+package io.livemirror.connector.postgres;
+
+import io.livemirror.cluster.connector.ConnectorFactory;
+import io.livemirror.cluster.connector.ConnectorServices;
+import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.connector.postgres.session.PostgresSourceOptions;
+import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.SourceChecker;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.SourceServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Registers {@code CREATE SOURCE ... FROM POSTGRES}, and the commands for PostgreSQL URLs. */
+public final class PostgresConnectorFactory implements ConnectorFactory {
+    static final String NAME = "postgres";
+
+    @Override
+    public String getName() {
+        return NAME;
+    }
+
+    @Override
+    public List<String> listUrlSchemes() {
+        return List.of("postgresql", "postgres");
+    }
+
+    @Override
+    public SourceConnector createConnector(ConnectorServices services) {
+        return new PostgresConnector(services);
+    }
+
+    /** Checks all publications unless {@code options} names one. */
+    @Override
+    public CheckReport checkDatabase(String url, Map<String, String> options) {
+        String publicationName = options.get(PostgresSourceOptions.PUBLICATION);
+        SourceChecker.Report report = SourceChecker.checkServer(
+                new SourceServer(url), publicationName == null ? List.of() : List.of(publicationName));
+        return new CheckReport(
+                report.tables().size(),
+                report.problems(),
+                Stream.concat(report.warnings().stream(), report.referenceTableWarnings().stream())
+                        .toList());
+    }
+
+    @Override
+    public boolean compareTables(
+            String url, Map<String, String> options, Connection mirror, String sourceName, Consumer<String> results)
+            throws SQLException {
+        String publicationName = PostgresSourceOptions.parse(options).publicationName();
+        boolean isEqual = true;
+        try (SourceConnection source = new SourceServer(url).connect(SourceServer.Purpose.BULK)) {
+            SourceComparer comparer = new SourceComparer(source, new SourceConnection(mirror), sourceName);
+            for (PublishedTable table :
+                    Publication.read(source, publicationName).tables()) {
+                SourceComparer.Result result = comparer.compareTable(table);
+                results.accept(table.schemaName() + "." + table.name() + ": " + formatResult(result));
+                isEqual &= result.differentBucketCount() == 0;
+            }
+        }
+        return isEqual;
+    }
+
+    private static String formatResult(SourceComparer.Result result) {
+        String verdict = result.differentBucketCount() == 0
+                ? "equal"
+                : "%d of %d key buckets differ".formatted(result.differentBucketCount(), SourceComparer.BUCKET_COUNT);
+        return "%s; %d rows in the source, %d in the mirror%s"
+                .formatted(
+                        verdict,
+                        result.sourceRowCount(),
+                        result.mirrorRowCount(),
+                        result.skippedColumnNames().isEmpty()
+                                ? ""
+                                : "; the mirror lacks the columns " + result.skippedColumnNames());
+    }
+}
