@@ -73,7 +73,8 @@ public final class UrlCipher {
         RANDOM.nextBytes(salt);
         String header = FORMAT_PREFIX + UUID.randomUUID() + ":";
         try {
-            objectStore.put(getSaltKey(header), MemorySegment.ofArray(salt));
+            // Unlike put, this leaves no copy in the node's cache.
+            objectStore.putIfAbsent(getSaltKey(header), MemorySegment.ofArray(salt));
             return header + encryptText(url, salt);
         } catch (IOException | GeneralSecurityException exception) {
             throw convertFailure(exception);

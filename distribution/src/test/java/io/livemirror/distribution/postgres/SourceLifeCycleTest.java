@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.TestPostgres;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +121,71 @@ class SourceLifeCycleTest extends MirrorTestBase {
         waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("after the saved position"));
         assertThatThrownBy(() -> cluster.queryRows("SELECT /*+ max_staleness(1ms) */ * FROM item"))
                 .hasMessageContaining(shard.name());
+    }
+
+    @Test
+    void pushedValuesSurviveTheReplacementOfTheirColumn() throws Exception {
+        cluster.execute(shard.formatCreateSource() + "; CREATE SOURCE pushed");
+        assertEqualAfterLoad(shard, "TABLE item");
+        cluster.ingest("pushed", """
+        {"op":"begin","sequence":1,"commit_timestamp":1}
+        {"op":"insert","table":"item","row":{"id":7,"note":"pushed"}}
+        {"op":"commit"}
+        """).requireSuccess();
+        cluster.execute("ALTER SOURCE pushed FINISH");
+
+        for (String step : List.of(
+                "ALTER TABLE item ADD next text",
+                "UPDATE item SET next = upper(note)",
+                "ALTER TABLE item DROP note",
+                "ALTER TABLE item RENAME next TO note")) {
+            shard.execute(step);
+            assertEqualAfterLoad(shard, "TABLE item");
+        }
+        waitUntil(() ->
+                assertThat(cluster.queryRows("TABLE item ORDER BY id")).containsExactly("1|A", "2|B", "7|pushed"));
+    }
+
+    @Test
+    void objectIdentifiersFollowARename() throws Exception {
+        shard.execute(
+                "CREATE SCHEMA s; CREATE VIEW s.v AS TABLE item; ALTER TABLE item ADD target regclass; UPDATE item SET target = 's.v'");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        shard.execute("ALTER VIEW s.v RENAME TO w");
+        waitUntilEqual(shard, "TABLE item");
+    }
+
+    @Test
+    void damagedStateIsRepairedOrReplacedByAReload() throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        damageStates();
+        waitUntil(() -> assertThat(listStates()).anyMatch(path -> path.toFile().length() > 1));
+
+        cluster.getProcesses().stop();
+        damageStates();
+        shard.execute("DELETE FROM item WHERE id = 1");
+        cluster.startStoppedNodes();
+        waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("missing or damaged", "RELOAD"));
+        cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    private static void damageStates() throws IOException {
+        for (Path path : listStates()) {
+            Files.writeString(path, "x");
+        }
+    }
+
+    private static List<Path> listStates() {
+        return Stream.of(cluster.getDirectory()
+                        .resolve("objects/postgres")
+                        .toFile()
+                        .listFiles())
+                .flatMap(directory -> Stream.of(directory.listFiles((_, name) -> name.matches("[0-9a-f]{16}"))))
+                .map(File::toPath)
+                .toList();
     }
 
     @Test

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
@@ -70,14 +70,26 @@ public final class MappingStore {
         return stateId < FIRST_ID ? writeState(state, stateId) : stateId;
     }
 
-    public MappingState readState(long stateId) throws IOException {
+    /** Returns null if the object is missing or damaged, and this node has not cached it. */
+    public @Nullable MappingState findState(long stateId) throws IOException {
         long objectId = setFingerprint(stateId, 0);
         MappingState state = cachedStates.get(objectId);
         if (state == null) {
             state = fetchState(objectId);
-            cachedStates.put(objectId, state);
+            if (state != null) {
+                cachedStates.put(objectId, state);
+            }
         }
         return state;
+    }
+
+    /** Stores the cached state {@code savedId} again if its object is missing or damaged. */
+    public void repairState(long savedId) throws IOException {
+        long objectId = setFingerprint(savedId, 0);
+        MappingState state = cachedStates.get(objectId);
+        if (state != null && objectId >= FIRST_ID && fetchJson(objectId) == null) {
+            objectStore.put(formatKey(objectId), MemorySegment.ofArray(ObjectEnvelope.encodeJson(state)));
+        }
     }
 
     /** Makes the cache equal to the object store, and returns the ids of the states in order. */
@@ -87,9 +99,7 @@ public final class MappingStore {
                 .toList();
         cachedStates.headMap(stateIds.isEmpty() ? 0 : stateIds.getFirst()).clear();
         for (long stateId : stateIds.reversed()) {
-            try {
-                readState(stateId);
-            } catch (NoSuchFileException _) {
+            if (findState(stateId) == null && !objectStore.list(keyPrefix).contains(formatKey(stateId))) {
                 // The leader has saved a later state since the listing.
                 return refreshCache();
             }
@@ -97,13 +107,22 @@ public final class MappingStore {
         return stateIds;
     }
 
-    private MappingState fetchState(long stateId) throws IOException {
-        byte[] content = objectStore.get(formatKey(stateId));
-        if (stateId >= FIRST_ID) {
-            content = ObjectEnvelope.readPayload(content, formatKey(stateId));
-        } else if (Checksums.computeChecksum(content) != (int) stateId) {
-            throw new LivemirrorException(
-                    SqlState.DATA_CORRUPTED, "the checksum of object " + formatKey(stateId) + " is wrong");
+    private byte @Nullable [] fetchJson(long stateId) throws IOException {
+        try {
+            byte[] content = objectStore.get(formatKey(stateId));
+            if (stateId >= FIRST_ID) {
+                return ObjectEnvelope.readPayload(content, formatKey(stateId));
+            }
+            return Checksums.computeChecksum(content) == (int) stateId ? content : null;
+        } catch (NoSuchFileException | UnreadableFileException _) {
+            return null;
+        }
+    }
+
+    private @Nullable MappingState fetchState(long stateId) throws IOException {
+        byte[] content = fetchJson(stateId);
+        if (content == null) {
+            return null;
         }
         int formatVersion = MAPPER.readTree(content).path("formatVersion").asInt();
         if (formatVersion < 1 || formatVersion > MappingState.FORMAT_VERSION) {
@@ -113,10 +132,10 @@ public final class MappingStore {
         return MAPPER.readValue(content, MappingState.class);
     }
 
-    /** Returns the newest state, which may not be saved yet, or null if the source has never connected. */
+    /** Returns the newest state, which may not be saved yet, or null if the source has never connected or has lost it. */
     public @Nullable MappingState findNewestState() throws IOException {
         List<Long> stateIds = refreshCache();
-        return stateIds.isEmpty() ? null : readState(stateIds.getLast());
+        return stateIds.isEmpty() ? null : findState(stateIds.getLast());
     }
 
     /** Deletes the states whose counter is below that of {@code savedId}. */

@@ -49,7 +49,7 @@ final class TableReconciler {
         this.catalog = catalog;
         this.tableId = tableId;
         this.table = table;
-        mirrored = new MirroredTable(catalog.getCatalog(), tableId, input.sourceId());
+        mirrored = new MirroredTable(catalog.getCatalog(), tableId, input.sourceId(), input.hasIrreplaceableRows());
         keyColumnIds = Set.copyOf(mirrored.definition.schema().keyColumnIds());
     }
 

@@ -14,7 +14,6 @@ import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class SourceSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
     private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long STATE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long LOCK_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -152,14 +152,8 @@ public final class SourceSession {
     }
 
     private void migrateTextColumns(long stateId) throws IOException {
-        if (stateId == 0) {
-            return;
-        }
-        MappingState state;
-        try {
-            state = context.store().readState(stateId);
-        } catch (NoSuchFileException _) {
-            // StreamOpener repairs or reports a missing state.
+        MappingState state = stateId == 0 ? null : context.store().findState(stateId);
+        if (state == null) {
             return;
         }
         Catalog catalog = context.catalogs().getCatalog();
@@ -173,6 +167,7 @@ public final class SourceSession {
     private void watchSource(SchemaWatcher watcher, LogWriter log, long firstLsn)
             throws SQLException, IOException, InterruptedException {
         long cleanedStateId = 0;
+        long cleanedNanos = System.nanoTime();
         while (true) {
             retainedWalBytes = watcher.measureRetainedBytes();
             scope.sleepNanos(CATALOG_POLL_NANOS);
@@ -180,19 +175,21 @@ public final class SourceSession {
             hasProgressed = saved.offset() > firstLsn;
             watcher.pollCatalog();
             long stateId = MappingStore.setFingerprint(saved.stateId(), 0);
-            if (stateId != cleanedStateId) {
-                Thread.startVirtualThread(() -> deleteOldStates(saved.stateId()));
+            if (stateId != cleanedStateId || System.nanoTime() - cleanedNanos > STATE_CHECK_NANOS) {
+                Thread.startVirtualThread(() -> maintainStates(saved.stateId()));
                 cleanedStateId = stateId;
+                cleanedNanos = System.nanoTime();
             }
         }
     }
 
-    /** The session neither waits for this nor fails with it, because the next call deletes what remains. */
-    private void deleteOldStates(long savedId) {
+    /** The session neither waits for this nor fails with it, because the next call does what remains. */
+    private void maintainStates(long savedId) {
         try {
+            context.store().repairState(savedId);
             context.store().deleteStatesBefore(savedId);
         } catch (IOException exception) {
-            LOGGER.warn("Cannot delete the old states of source {}: {}", context.sourceName(), exception.getMessage());
+            LOGGER.warn("Cannot maintain the states of source {}: {}", context.sourceName(), exception.getMessage());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.MappingState;
@@ -14,7 +15,6 @@ import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,7 +58,10 @@ final class StreamOpener {
     /** {@code isSlotUndecodable} tells that the previous session failed at WAL that the server cannot decode. */
     Start openStream(boolean isSlotUndecodable) throws SQLException, IOException, InterruptedException {
         SenderPosition saved = log.getSavedPosition();
-        MappingState state = saved.stateId() == 0 ? null : readState(saved.stateId());
+        MappingState state = saved.stateId() == 0 ? null : context.store().findState(saved.stateId());
+        if (state == null && saved.stateId() != 0) {
+            state = replaceLostState(saved);
+        }
         if (state != null && state.identity().slotGeneration() > slot.generation()) {
             throw new CancellationException("this node has not yet loaded the catalog version that reloads the source");
         }
@@ -89,19 +92,27 @@ final class StreamOpener {
         return new Start(startStream(replication, startLsn), position, state);
     }
 
-    /** A restored checkpoint can name a state that was deleted since. Any later state serves for a reload. */
-    private MappingState readState(long stateId) throws IOException {
-        try {
-            return context.store().readState(stateId);
-        } catch (NoSuchFileException exception) {
-            MappingState newest = context.store().findNewestState();
-            if (newest == null
-                    || (newest.identity().slotGeneration() >= slot.generation()
-                            && log.getSavedPosition().offset() != NO_LSN)) {
-                throw ServerIdentity.createHistoryError("the connector's state " + exception.getFile() + " is missing");
-            }
+    /** A state can be damaged, and a restored checkpoint can name one that was deleted since. Only a reload continues then. */
+    private MappingState replaceLostState(SenderPosition saved) throws IOException, SQLException {
+        MappingState newest = context.store().findNewestState();
+        boolean isReloading = saved.offset() == NO_LSN
+                || (newest == null
+                        ? slot.generation() > 0 && !slot.isPresent(control)
+                        : newest.identity().slotGeneration() < slot.generation());
+        if (!isReloading) {
+            throw ServerIdentity.createHistoryError(
+                    "the connector's state in postgres/%d/ is missing or damaged".formatted(context.sourceId()));
+        }
+        if (newest != null) {
             return newest;
         }
+        Catalog catalog = context.catalogs().getCatalog();
+        for (TableDefinition table : catalog.tables().values()) {
+            if (catalog.bindings().getOrigin(table.schema().id()).findBinding(context.sourceId()) != null) {
+                log.getTransaction().beginLoad(table.schema());
+            }
+        }
+        return new MappingState(new ServerIdentity("", 0, slot.generation() - 1), Map.of());
     }
 
     /** The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. */

@@ -20,12 +20,15 @@ public record CatalogVersion(XidSnapshot snapshot, String checksum) {
                     "pg_enum",
                     "pg_inherits",
                     "pg_namespace",
+                    "pg_ts_config",
                     "pg_publication",
                     "pg_publication_rel",
                     "pg_publication_namespace")
             .map(rows -> "(SELECT sum(hashtextextended(xmin::text, 0)) FROM " + rows + ")")
             .collect(Collectors.joining(
-                    ", ", "SELECT pg_current_snapshot(), concat_ws(' ', pg_conf_load_time(), ", ")"));
+                    ", ",
+                    "SELECT pg_current_snapshot(), concat_ws(' ', pg_conf_load_time(), (SELECT sum(hashtext(oid || rolname::text)) FROM pg_roles), ",
+                    ")"));
 
     public static CatalogVersion read(SourceConnection connection) throws SQLException {
         return connection

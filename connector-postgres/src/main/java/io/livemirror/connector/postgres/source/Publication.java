@@ -127,7 +127,16 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                         UNION ALL
                         SELECT 'composite type ' || t.oid || ':' || string_agg(f.attisdropped::text, ',' ORDER BY f.attnum)
                         FROM contained JOIN pg_type t ON t.oid = contained.oid
-                        JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0 GROUP BY t.oid) END AS versions
+                        JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0 GROUP BY t.oid)
+                   WHEN y.typname ~ '^_?reg' THEN ARRAY(
+                        SELECT 'name of object ' || oid || ':' || name FROM (
+                            SELECT 'class', oid, oid::regclass::text FROM pg_class WHERE relpersistence <> 't' AND relkind <> 't'
+                            UNION ALL SELECT 'proc', oid, oid::regprocedure::text FROM pg_proc
+                            UNION ALL SELECT 'type', oid, oid::regtype::text FROM pg_type
+                            UNION ALL SELECT 'namespace', oid, nspname::text FROM pg_namespace
+                            UNION ALL SELECT 'role', oid, rolname::text FROM pg_roles
+                            UNION ALL SELECT 'config', oid, oid::regconfig::text FROM pg_ts_config) named(kind, oid, name)
+                        WHERE oid >= 16384 AND y.typname ~ kind) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
 
     /** Returns whether the connection's open REPEATABLE READ transaction sees exactly the definition {@code table}. */

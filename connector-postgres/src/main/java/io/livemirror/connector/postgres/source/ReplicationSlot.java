@@ -55,6 +55,10 @@ public record ReplicationSlot(String ownerId, int sourceId, int generation) {
                 "SELECT lsn FROM pg_create_logical_replication_slot(?, 'pgoutput'" + failover + ")", name()));
     }
 
+    public boolean isPresent(SourceConnection connection) throws SQLException {
+        return findStatus(connection) != null;
+    }
+
     /** Fails unless the slot can send every transaction that commits after {@code lsn}, and returns its position. */
     public long requireChangesAfter(SourceConnection connection, long lsn) throws SQLException {
         Status status = findStatus(connection);

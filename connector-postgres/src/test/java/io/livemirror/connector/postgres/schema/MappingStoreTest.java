@@ -30,7 +30,7 @@ class MappingStoreTest {
         objects.putIfAbsent("postgres/7/%016x".formatted(stateId), MemorySegment.ofArray(content));
 
         TableMapping mapping =
-                new MappingStore(objects, 7).readState(stateId).tables().get("\"public\".\"orders\"");
+                new MappingStore(objects, 7).findState(stateId).tables().get("\"public\".\"orders\"");
 
         assertThat(mapping.isLoaded()).isTrue();
         assertThat(mapping.source().keyNames()).containsExactly("id");
