@@ -33,7 +33,7 @@ class BackgroundLoad:
         options = self.options
         scenario.fetch_rows(subprocess.check_output([*self.command, "--schema"], text=True))
         arguments = [f"--servers={ingest_servers}", f"--rate={options.background_rate}", f"--seed={options.seed}"]
-        arguments += [f"--rows={options.background_rows}", "--duration=60m"]
+        arguments += [f"--rows={options.background_rows}", "--duration=60m", *options.tls_arguments]
         with open(self.output_path, "w") as output:
             self.process = subprocess.Popen([*self.command, *arguments], stdout=output, stderr=output)
         wait_until(is_preloaded, "background preload", PRELOAD_TIMEOUT_SECONDS, interval_seconds=1)

@@ -10,7 +10,7 @@ from pathlib import Path
 from event_log import read_events
 from history import History, replay_sources
 from mutations import create_replacements
-from promises import CHECKS, FULL_RUN_CHECKS, get_percentile, measure_healthy_lag
+from promises import CHECKS, FULL_RUN_CHECKS, get_percentile, measure_healthy_lag, measure_slow_disk_lag
 
 PRINTED_VIOLATION_COUNT = 3
 
@@ -56,7 +56,9 @@ def print_summary(history):
     for name in ["rewrite_count", "file_count", "index_bytes"]:
         print(f"highest {name}={max((event[name] for event in history.events['statistics']), default=0)}")
     print(f"highest memory={max(event['anonymous_bytes'] for event in history.events['memory']) >> 20} MiB")
-    for name, lags in zip(["healthy lag", "the generator's part"], measure_healthy_lag(history)):
+    series = list(zip(["healthy lag", "the generator's part"], measure_healthy_lag(history)))
+    series += [("slow disk lag", measure_slow_disk_lag(history, fault)) for fault in history.events["slow_disk"]]
+    for name, lags in series:
         if lags:
             p50, p99 = (get_percentile(lags, fraction) / 1_000 for fraction in [0.5, 0.99])
             print(f"{name}: p50={p50:.1f} ms p99={p99:.1f} ms of {len(lags)} probes")
@@ -90,7 +92,7 @@ def check_record():
     parser.add_argument(
         "--mutations", action="store_true", help="also test the checks, with falsified copies of a complete record"
     )
-    parser.add_argument("--short-run", action="store_true", help="omit the lag limit and the coverage of storage")
+    parser.add_argument("--short-run", action="store_true", help="omit the lag limits and the coverage of storage")
     options = parser.parse_args()
     checks = [check for check in CHECKS if not (options.short_run and check in FULL_RUN_CHECKS)]
     events = read_events(options.record_directory)

@@ -5,6 +5,7 @@ import multiprocessing
 from collections import defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
+from itertools import takewhile
 
 from change_generator import TEMPORARY_SOURCE
 from event_log import get_change_log_path
@@ -31,6 +32,7 @@ def get_request(query):
 @dataclass
 class SourceReplay:
     expected_rows: dict = field(default_factory=dict)  # By request; None while a table of the query is loading.
+    uncommitted_rows: dict = field(default_factory=dict)  # Also valid, at a snapshot during a PostgreSQL COMMIT.
     commit_timestamps: list = field(default_factory=list)
     heartbeat_timestamps: list = field(default_factory=list)
     anomaly_count: int = 0
@@ -43,22 +45,25 @@ class SourceReplay:
 def replay_source(path, requests):
     replay, model, pending = SourceReplay(), SourceModel(), sorted(requests, reverse=True)
 
+    def compute_rows(request):
+        _, name, parameter = request
+        if any(getattr(model, table).is_loading for table in QUERIES[name].tables):
+            return None
+        rows = QUERIES[name].compute_rows(model, parameter)
+        return [[None if value is None else str(value) for value in row] for row in rows]
+
     def answer_requests(end_timestamp):
         while pending and pending[-1][0] < end_timestamp:
-            _, name, parameter = request = pending.pop()
-            if any(getattr(model, table).is_loading for table in QUERIES[name].tables):
-                replay.expected_rows[request] = None
-            else:
-                rows = QUERIES[name].compute_rows(model, parameter)
-                replay.expected_rows[request] = [
-                    [None if value is None else str(value) for value in row] for row in rows
-                ]
+            request = pending.pop()
+            replay.expected_rows[request] = compute_rows(request)
 
-    for timestamp, changes in read_transactions(path):
+    for timestamp, latest_timestamp, changes in read_transactions(path):
         if changes is None:
             replay.heartbeat_timestamps.append(timestamp)
         else:
             answer_requests(timestamp)
+            for request in takewhile(lambda request: request[0] < latest_timestamp, reversed(pending)):
+                replay.uncommitted_rows[request] = compute_rows(request)
             model.apply_transaction(changes)
             replay.commit_timestamps.append(timestamp)
     answer_requests(float("inf"))

@@ -1,13 +1,17 @@
-"""Controls a local cluster through `livemirror cluster`, and through signals to the nodes that it reports."""
+"""Runs the nodes of a cluster on this machine, each with `livemirror node --config`."""
 
 import http.client
 import json
 import os
 import signal
 import socket
+import ssl
 import subprocess
 import time
 from pathlib import Path
+
+COMMAND_TIMEOUT_SECONDS = 300
+MAIN_PREFIX = "cluster"
 
 
 def wait_until(condition, description, timeout_seconds=90, interval_seconds=0.05):
@@ -21,7 +25,7 @@ def wait_until(condition, description, timeout_seconds=90, interval_seconds=0.05
 def read_anonymous_bytes(node):
     """Returns the node's resident anonymous and shared memory, or None if its process has exited."""
     try:
-        lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+        lines = Path(f"/proc/{node.get('pid')}/status").read_text().splitlines()
     except OSError:
         return None
     sizes = [int(line.split()[1]) << 10 for line in lines if line.startswith(("RssAnon", "RssShmem"))]
@@ -37,7 +41,11 @@ def has_exited(node):
 
 
 def is_ready(node):
-    connection = http.client.HTTPConnection(node["host"], node["http_port"], timeout=10)
+    if node.get("ca_certificate"):
+        context = ssl.create_default_context(cafile=node["ca_certificate"])
+        connection = http.client.HTTPSConnection(node["host"], node["http_port"], timeout=10, context=context)
+    else:
+        connection = http.client.HTTPConnection(node["host"], node["http_port"], timeout=10)
     try:
         connection.request("GET", "/health/ready")
         return connection.getresponse().status == 200
@@ -63,33 +71,84 @@ def publish_nodes(record_directory, nodes):
 
 
 class LocalCluster:
-    def __init__(self, options):
-        self.options = options
-        self.directory = options.record_directory / "cluster"
-        self.nodes = []
+    def __init__(self, options, store, prefix=MAIN_PREFIX, node_ids=(1, 2, 3)):
+        self.options, self.store, self.prefix = options, store, prefix
+        self.program = options.initial_livemirror if prefix == MAIN_PREFIX else options.livemirror
+        self.security_directory = options.record_directory / "data/security"
+        if options.tls and not self.security_directory.exists():
+            self.run_command("security", "init", "--directory", self.security_directory, "--hosts", "127.0.0.1")
+            os.environ["LIVEMIRROR_PASSWORD"] = (self.security_directory / "admin.password").read_text().strip()
+        self.nodes = [self.configure_node(node_id) for node_id in node_ids]
+        self.next_node_id = max(node_ids) + 1
+        self.processes = {}
 
     def run_command(self, *arguments):
-        command = [self.options.livemirror, "cluster", *map(str, arguments), "--data-dir", self.directory]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+        command = [self.program, *map(str, arguments)]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
         if result.returncode:
-            raise RuntimeError(f"cluster {arguments[0]} failed with exit_code={result.returncode}: {result.stderr}")
+            raise RuntimeError(f"{command} failed with exit_code={result.returncode}: {result.stdout}{result.stderr}")
         return result.stdout
 
-    def start_nodes(self, node_count=None):
-        self.run_command(
-            "start",
-            "--nodes",
-            node_count or len(self.nodes) or 3,
-            "--base-port",
-            self.options.base_port,
-            "--memory",
-            f"{self.options.memory_mib}m",
-        )
-        nodes = json.loads(self.run_command("status", "--json"))["nodes"]
-        self.nodes = [{"host": "127.0.0.1", **node} for node in nodes]
+    def configure_node(self, node_id):
+        options, directory = self.options, self.options.record_directory
+        sql_port, data_directory = options.base_port + 4 * (node_id - 1), str(directory / f"data/node-{node_id}")
+        config = {
+            "node_id": node_id,
+            "sql_port": sql_port,
+            "data_directory": data_directory,
+            "object_store": self.store.get_location(self.prefix),
+            "memory": f"{options.memory_mib}m",
+            "log_budget": f"{options.log_budget_mib}m",
+            "query_threads": (len(os.sched_getaffinity(0)) + 1) // 2,  # As `livemirror cluster start` sets it.
+        } | ({"security_directory": str(self.security_directory)} if options.tls else {})
+        lines = [f"{name} = {json.dumps(value)}\n" for name, value in config.items()]
+        (directory / f"node-{node_id}.toml").write_text("".join(lines) + self.store.format_config_table())
+        return {
+            "id": node_id,
+            "host": "127.0.0.1",
+            "sql_port": sql_port,
+            "ingest_port": sql_port + 1,
+            "http_port": sql_port + 2,
+            "data_directory": data_directory,
+            "log_file": str(directory / f"node-{node_id}.log"),
+            "ca_certificate": str(self.security_directory / "ca.crt") if options.tls else None,
+        }
+
+    def add_node(self):
+        self.nodes = [*self.nodes, self.configure_node(self.next_node_id)]
+        self.next_node_id += 1
+
+    def remove_node(self, removed_node):
+        self.nodes = [node for node in self.nodes if node is not removed_node]
         publish_nodes(self.options.record_directory, self.nodes)
 
+    def launch_nodes(self):
+        """Starts each node that was stopped, without waiting for it."""
+        for node in self.nodes:
+            if node["id"] not in self.processes:
+                command = [self.program, "node", "--config", Path(node["log_file"]).with_suffix(".toml")]
+                with open(node["log_file"], "a") as log:
+                    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                self.processes[node["id"]], node["pid"] = process, process.pid
+
+    def start_nodes(self):
+        def is_started(node):
+            if self.processes[node["id"]].poll() is not None:
+                raise RuntimeError(f"node={node['id']} exited by itself; see {node['log_file']}")
+            return is_listening(node)
+
+        self.launch_nodes()
+        wait_until(lambda: all(map(is_started, self.nodes)), "open SQL port on every node", COMMAND_TIMEOUT_SECONDS)
+        if self.prefix == MAIN_PREFIX:
+            publish_nodes(self.options.record_directory, self.nodes)
+
     def stop_nodes(self, nodes, signal_number=signal.SIGKILL):
-        for node in nodes:
-            os.kill(node["pid"], signal_number)
-        wait_until(lambda: all(map(has_exited, nodes)), f"exit after signal={signal_number}")
+        processes = [self.processes.pop(node["id"]) for node in nodes if node["id"] in self.processes]
+        try:
+            for process in processes:
+                process.send_signal(signal_number)
+            for process in processes:
+                process.wait(90)
+        finally:
+            for process in processes:
+                process.kill()

@@ -13,7 +13,10 @@ def compute_row_checksum(values):
 
 
 def read_transactions(path):
-    """Yields (effective commit timestamp, changes) for each transaction, and (watermark, None) for each heartbeat."""
+    """Yields (earliest timestamp, latest timestamp, changes) for each transaction. A heartbeat has None as changes.
+
+    The two timestamps differ only for a PostgreSQL source, where they enclose the COMMIT.
+    """
     decode = json.JSONDecoder(parse_float=str).decode
     watermark = commit_timestamp = 0
     with open(path, encoding="utf-8") as file:
@@ -22,12 +25,12 @@ def read_transactions(path):
             operation = record["op"]
             if operation == "begin":
                 commit_timestamp = max(record["commit_timestamp"], commit_timestamp, watermark + 1)
-                changes = []
+                latest_timestamp, changes = record.get("reply_timestamp", commit_timestamp), []
             elif operation == "commit":
-                yield commit_timestamp, changes
+                yield commit_timestamp, latest_timestamp, changes
             elif operation == "heartbeat":
                 watermark = max(watermark, record["timestamp"], commit_timestamp)
-                yield watermark, None
+                yield watermark, watermark, None
             else:
                 changes.append(record)
 

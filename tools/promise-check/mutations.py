@@ -5,6 +5,8 @@ from datetime import timedelta
 from history import EPOCH, get_snapshot
 import promises
 
+POSTGRES_COUNTER = ["postgres_01", "0"]
+
 
 def shift_snapshot(query, microseconds):
     text = (EPOCH + timedelta(microseconds=get_snapshot(query) + microseconds)).isoformat(" ")
@@ -83,7 +85,7 @@ MUTATIONS = [
         "a decreasing snapshot",
         promises.check_snapshot_order,
         select_answers(role="saved_state"),
-        lambda e: shift_snapshot(e, -1),
+        lambda e: shift_snapshot(e, e["settings"]["min_snapshot_timestamp"] - get_snapshot(e) - 1),
     ),
     (
         "a new snapshot in a transaction",
@@ -115,11 +117,25 @@ BACKGROUND_MUTATIONS = [
     )
     for description, index in [("part of a background transaction", 2), ("older background data", 4)]
 ]
+SLOW_DISK_MUTATION = (
+    "no answer during a slow disk",
+    promises.check_slow_disk,
+    select_events("slow_disk"),
+    lambda e: {"start_time": e["time"]},
+)
+POSTGRES_MUTATION = (
+    "an old counter of a PostgreSQL source",
+    promises.check_exact_prefix,
+    select_answers(role="probe"),
+    lambda e: {"rows": [[*row[:2], str(int(row[2]) - 2)] if row[:2] == POSTGRES_COUNTER else row for row in e["rows"]]},
+)
 
 
 def create_replacements(events):
     """Yields (description, check, event index, falsified event) for each mutation."""
     mutations = MUTATIONS + BACKGROUND_MUTATIONS * bool(events[0]["background_sources"])
+    mutations += [POSTGRES_MUTATION] * (POSTGRES_COUNTER[0] in events[0]["sources"])
+    mutations += [SLOW_DISK_MUTATION] * any(event["type"] == "slow_disk" for event in events)
     for description, check, is_selected, get_fields in mutations:
         index = next((index for index in reversed(range(len(events))) if is_selected(events[index])), None)
         if index is None:

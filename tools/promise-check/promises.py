@@ -10,11 +10,12 @@ from queries import QUERIES
 from sql_connection import CONNECTION_LOST
 
 LAG_LIMIT_MICROSECONDS = 50_000
-SOURCE_PATTERN = r"(modelled|shard)_(\d\d|temporary)"
+SOURCE_PATTERN = r"(modelled|postgres|shard)_(\d\d|temporary)"
 EXPECTED_INGEST_MESSAGES = {
     "incomplete_input": r"inside|incomplete",
     "invalid_value": r"(?=.*line)(?=.*account)(?=.*category)(?=.*not_a_number)",
     "sequence_gap": r"sequence",
+    "data_loss": r"sequence",
 }
 
 
@@ -32,8 +33,13 @@ def check_exact_prefix(history):
         if loading_sources:
             yield query, f"answered while sources={loading_sources} were loading"
             continue
-        expected_rows = Counter((source, *row) for source, rows in expected.items() for row in rows)
         actual_rows = Counter(map(tuple, query["rows"]))
+        for source in expected:
+            rows = history.replays[source].uncommitted_rows.get(request)
+            source_rows = Counter(row[1:] for row in actual_rows.elements() if row[0] == source)
+            if rows is not None and Counter(map(tuple, rows)) == source_rows:
+                expected[source] = rows
+        expected_rows = Counter((source, *row) for source, rows in expected.items() for row in rows)
         yield (
             query,
             expected_rows != actual_rows
@@ -46,7 +52,11 @@ def check_exact_prefix(history):
 def check_acknowledgements(history):
     """saved_sequence and the watermark never decrease, and the watermark passes only saved transactions."""
     highest = {source: (0, 0) for source in history.replays}
-    for event in history.events["saved"] + history.events["source_state"]:
+    events = history.events["saved"] + history.events["source_state"] + history.events["rollback"]
+    for event in sorted(events, key=lambda event: event["time"]):
+        if event["type"] == "rollback":  # The operator has accepted the loss of saved transactions.
+            highest[event["source"]] = 0, 0
+            continue
         replay, sequence, watermark = history.replays[event["source"]], event["saved_sequence"], event["watermark"]
         if event["type"] == "saved":
             highest_sequence, highest_watermark = highest[event["source"]]
@@ -89,6 +99,9 @@ def check_exactly_once(history):
             (state["saved_sequence"], state["anomaly_count"]) != expected
             and f"expected sequence and anomalies={expected}",
         )
+    for event in history.events["progress"]:
+        sources = [name for name, _, _, count in event["rows"] if not name.startswith("modelled") and int(count or 0)]
+        yield event, sources and f"anomalies in sources={sources}"
 
 
 def check_snapshot_report(history):
@@ -149,7 +162,7 @@ def check_ingest_exits(history):
 
 
 def check_background_load(history):
-    """At the full rate, no snapshot has part of a transaction, older data than an earlier one, or an anomaly."""
+    """At the full rate, no snapshot has part of a transaction, or older data than an earlier one."""
     previous_values = {}
     answers = [query for query in history.events["background_query"] if not query["sqlstate"]]
     for query in sorted(answers, key=get_snapshot):
@@ -163,21 +176,22 @@ def check_background_load(history):
             is_older = any(value < previous_value for value, previous_value in zip(counters, previous))
             yield query, is_older and f"source={source} has counters={counters} after {previous}"
             previous_values[source] = counters
-    for event in history.events["progress"]:
-        sources = [name for name, _, _, count in event["rows"] if name.startswith("shard") and int(count or 0)]
-        yield event, sources and f"anomalies in sources={sources}"
+
+
+def measure_slow_disk_lag(history, fault):
+    return [
+        query["send_time"] - get_snapshot(query)
+        for query in history.snapshot_answers
+        if query["role"] == "probe"
+        and query["node"] != fault["node"]
+        and fault["start_time"] < query["send_time"] < fault["time"]
+    ]
 
 
 def check_slow_disk(history):
     """While one node has a slow disk, the p99 lag on the other nodes is within the healthy limit."""
     for fault in history.events["slow_disk"]:
-        lags = [
-            query["send_time"] - get_snapshot(query)
-            for query in history.snapshot_answers
-            if query["role"] == "probe"
-            and query["node"] != fault["node"]
-            and fault["start_time"] < query["send_time"] < fault["time"]
-        ]
+        lags = measure_slow_disk_lag(history, fault)
         lag = get_percentile(lags, 0.99) if lags else math.inf
         yield fault, lag >= LAG_LIMIT_MICROSECONDS and f"p99 lag={lag} microseconds of probe_count={len(lags)}"
 
@@ -219,6 +233,8 @@ def get_allowed_sqlstates(history, event):
         allowed.add("58030")  # See "The object store is down" in docs/operations.md.
     if any(name.startswith("corrupt_") for name in phase_names) and is_corrupt_read(history, event):
         allowed.add("XX001")
+    if "put_back_store_copy" in phase_names and "is missing from the object store" in event["message"]:
+        allowed.add("XX001")
     return allowed
 
 
@@ -249,7 +265,7 @@ def measure_healthy_lag(history):
             lags.append(send_time - get_snapshot(query))
             heartbeats = [history.replays[source].heartbeat_timestamps for source in history.permanent_sources]
             generator_lags.append(
-                send_time - min(times[bisect.bisect_right(times, send_time) - 1] for times in heartbeats)
+                send_time - min(times[bisect.bisect_right(times, send_time) - 1] for times in heartbeats if times)
             )
     return lags, generator_lags
 
@@ -303,4 +319,5 @@ CHECKS = [
     check_storage_coverage,
     check_coverage,
 ]
-FULL_RUN_CHECKS = [check_healthy_lag, check_storage_coverage]  # These need an idle machine, or large tables.
+# These need an idle machine, or large tables.
+FULL_RUN_CHECKS = [check_slow_disk, check_healthy_lag, check_storage_coverage]

@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 import traceback
+from contextlib import ExitStack
 from pathlib import Path
 
 from background_load import BackgroundLoad
@@ -16,8 +17,11 @@ from change_generator import TEMPORARY_SOURCE
 from event_log import EventLog
 from external_cluster import ExternalCluster, observe_external_faults
 from local_cluster import LocalCluster
+from object_stores import DirectoryStore, S3Store
+from postgres_source import PostgresServer, PostgresWriter
+from procedures import PROCEDURES, RESENDING_PROCEDURES, ProcedureScenario
 from query_clients import run_clients
-from scenario import CLIENT_FAULTS, FAULTS, Scenario
+from scenario import CLIENT_FAULTS, FAULTS
 from sender import Sender
 
 CLIENT_GROUPS = [(["probe"], 4), (["dashboard", "analyst"], 4), (["transaction"], 3)]
@@ -32,9 +36,16 @@ def parse_options():
     parser.add_argument(
         "--server", metavar="HOST:SQL_PORT", help="a node of an empty cluster to use instead of a local one"
     )
+    parser.add_argument("--upgrade-from", metavar="COMMAND", help="an older release, which runs until the first fault")
+    parser.add_argument("--tls", action="store_true", help="use TLS and passwords on every port")
+    parser.add_argument("--weed", metavar="COMMAND", help="SeaweedFS, to use S3 instead of a directory")
+    parser.add_argument("--cache-mib", type=int, default=4096, help="each node's S3 cache_size")
+    parser.add_argument("--log-budget-mib", type=int, default=4096, help="each node's log_budget")
+    parser.add_argument("--postgres-bin", type=Path, help="PostgreSQL's programs, to add PostgreSQL sources")
+    parser.add_argument("--postgres-sources", type=int, default=2, choices=range(1, 11), metavar="N", help="how many")
     parser.add_argument("--base-port", type=int, default=5440, help="the first of the cluster's 100 ports")
     parser.add_argument("--memory-mib", type=int, default=1024, help="each node's memory bound")
-    parser.add_argument("--sources", type=int, default=4, help="the source count, at least 2")
+    parser.add_argument("--sources", type=int, default=4, help="the count of pushed sources, at least 2")
     parser.add_argument("--rate", type=int, default=40_000, help="changes per second, over all sources")
     parser.add_argument("--rows", type=int, default=600_000, help="rows of the initial load, over all sources")
     parser.add_argument("--background-rate", type=int, default=0, help="changes per second from livemirror generate")
@@ -44,30 +55,41 @@ def parse_options():
     parser.add_argument("--statement-timeout", default="30s", help="each session's statement_timeout")
     parser.add_argument("--time-limit", type=int, default=3_000, help="seconds after which no further fault starts")
     parser.add_argument("--healthy-seconds", type=int, default=20, help="the duration of the phase that measures lag")
-    parser.add_argument(
-        "--faults", nargs="*", choices=sorted(set(FAULTS)), metavar="FAULT", help="in order, instead of all"
-    )
+    names = sorted({*FAULTS, *PROCEDURES, *RESENDING_PROCEDURES} - {"upgrade_cluster"})
+    parser.add_argument("--faults", nargs="*", choices=names, metavar="FAULT", help="in order, among: %(choices)s")
     parser.add_argument("--shuffle", action="store_true", help="run the faults in a random order")
     parser.add_argument("--seed", type=int, default=1, help="the seed of changes, queries and fault targets")
     options = parser.parse_args()
     options.record_directory = options.record_directory.resolve()
+    unavailable = {"pause_store": not options.weed, "kill_postgres": not options.postgres_bin}
     if options.faults is None:
-        options.faults = CLIENT_FAULTS if options.server else FAULTS
+        options.faults = CLIENT_FAULTS if options.server else [name for name in FAULTS if not unavailable.get(name)]
+    if any(map(unavailable.get, options.faults)):
+        parser.error("pause_store needs --weed, and kill_postgres needs --postgres-bin")
+    options.faults = ["upgrade_cluster"] * bool(options.upgrade_from) + options.faults
+    if options.background_rate and set(options.faults) & set(RESENDING_PROCEDURES):
+        parser.error(f"--background-rate cannot be combined with {RESENDING_PROCEDURES}")
+    if options.server and (options.tls or options.weed or options.postgres_bin):
+        parser.error("--server cannot be combined with --tls, --weed or --postgres-bin")
     if options.server and not set(options.faults) <= set(CLIENT_FAULTS):
         parser.error(f"with --server, --faults must be among {CLIENT_FAULTS}")
     options.deadline = time.monotonic() + options.time_limit
-    options.source_names = [f"modelled_{index + 1:02d}" for index in range(options.sources)]
+    options.initial_livemirror = options.upgrade_from or options.livemirror
+    options.tls_arguments = [f"--ca-certificate={options.record_directory}/data/security/ca.crt"] * options.tls
+    options.pushed_source_names = [f"modelled_{index + 1:02d}" for index in range(options.sources)]
+    postgres_source_count = options.postgres_sources if options.postgres_bin else 0
+    options.postgres_source_names = [f"postgres_{index + 1:02d}" for index in range(postgres_source_count)]
+    options.source_names = options.pushed_source_names + options.postgres_source_names
     return options
 
 
-def run_sender(*arguments):
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # Lets run_loop end its ingest process.
-    Sender(*arguments).run_loop()
+def run_sender(sender_class, *arguments):
+    sender_class(*arguments).run_loop()
 
 
 def run_phases(scenario, options, stop_load):
     with scenario.record_phase("initial_load"):
-        for source in options.source_names:
+        for source in options.pushed_source_names:
             scenario.start_sender(source)
         scenario.wait_for_recovery()
         scenario.back_up_disks()
@@ -93,7 +115,7 @@ def run_phases(scenario, options, stop_load):
         )
 
 
-def record_run(options):
+def record_run(options, exit_stack):
     options.record_directory.mkdir(parents=True)
     events = EventLog(options.record_directory, "scenario")
     events.append_event(
@@ -103,15 +125,26 @@ def record_run(options):
         memory_bytes=options.memory_mib << 20,
         seed=options.seed,
     )
-    cluster = ExternalCluster(options) if options.server else LocalCluster(options)
+    if options.server:
+        cluster = ExternalCluster(options)
+    else:
+        cluster = LocalCluster(options, S3Store(options, exit_stack) if options.weed else DirectoryStore(options))
+    postgres_servers = {
+        source: PostgresServer(options, index, exit_stack) for index, source in enumerate(options.postgres_source_names)
+    }
     background_load, command_pipes, senders, clients = BackgroundLoad(options, events), {}, [], []
-    scenario = Scenario(options, cluster, events, command_pipes)
+    scenario = ProcedureScenario(options, cluster, events, command_pipes, postgres_servers)
     stop_event = multiprocessing.Event()
 
     def start_process(target, *arguments):
         process = multiprocessing.Process(target=target, args=arguments, daemon=True)
         process.start()
         return process
+
+    def create_sender(sender_class, source, address):
+        command_pipes[source], sender_pipe = multiprocessing.Pipe()
+        senders.append(start_process(run_sender, sender_class, source, options, address, sender_pipe))
+        sender_pipe.close()
 
     def stop_load():
         stop_event.set()
@@ -131,13 +164,15 @@ def record_run(options):
         servers = ",".join(f"{node['host']}:{node['ingest_port']}" for node in cluster.nodes)
         if options.background_rate:
             background_load.start_sender(scenario, servers)
+        for source, server in postgres_servers.items():
+            create_sender(PostgresWriter, source, server.address)
+            scenario.start_sender(source)
+        time.sleep(2 * bool(postgres_servers))  # The initial load then has rows to copy.
         scenario.create_schema()
         groups = CLIENT_GROUPS + [(["background"], 3)] * bool(options.background_rate)
         clients += [start_process(run_clients, roles, count, options, stop_event) for roles, count in groups]
-        for source in [*options.source_names, TEMPORARY_SOURCE]:
-            command_pipes[source], sender_pipe = multiprocessing.Pipe()
-            senders.append(start_process(run_sender, source, options, servers, sender_pipe))
-            sender_pipe.close()
+        for source in [*options.pushed_source_names, TEMPORARY_SOURCE]:
+            create_sender(Sender, source, servers)
         start_sampler(scenario.record_progress)
         if not options.server:
             start_sampler(scenario.record_memory)
@@ -151,14 +186,18 @@ def record_run(options):
         for process in senders:
             process.terminate()
         if not options.server:
-            cluster.run_command("stop")
+            cluster.stop_nodes(cluster.nodes)
         stop_load()
+
+
+def run_recorder():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # Lets each process end the programs that it started.
+    with ExitStack() as exit_stack:
+        record_run(options, exit_stack)
     if not options.server:
-        for directory in [cluster.directory / "objects", *options.record_directory.glob("backup-*")]:
-            shutil.rmtree(directory)
-        for node in cluster.nodes:
-            shutil.rmtree(node["data_directory"])
+        shutil.rmtree(options.record_directory / "data")
 
 
 if __name__ == "__main__":
-    record_run(parse_options())
+    run_recorder()

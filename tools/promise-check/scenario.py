@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,6 +20,9 @@ FAULTS = [
     "alter_table",
     "kill_leader",
     "pause_leader",
+    "slow_disk",
+    "pause_store",
+    "kill_postgres",
     "empty_disk",
     "fail_transactions",
     "kill_all",
@@ -41,12 +45,23 @@ FAULTS = [
 ]
 CLIENT_FAULTS = ["alter_table", "fail_transactions", "reload_table"]  # These need no access to the nodes.
 LARGE_TRANSACTION_CHANGE_COUNT = 150_000
+SLOW_DISK_DELAY = "400ms"
+SLOW_DISK_SECONDS = 30
+
+
+def read_thread_name(directory):
+    try:
+        return (directory / "comm").read_text()
+    except OSError:
+        return ""  # The thread has ended.
 
 
 class Scenario:
-    def __init__(self, options, cluster, events, command_pipes):
+    def __init__(self, options, cluster, events, command_pipes, postgres_servers):
         self.options, self.cluster, self.events, self.command_pipes = options, cluster, events, command_pipes
-        self.sources = options.source_names
+        self.postgres_servers = postgres_servers
+        self.sources = options.pushed_source_names
+        self.unused_node_id = None  # A node that gets none of the scenario's own statements.
         self.random = random.Random(options.seed)
         self.has_priority_column = False
 
@@ -57,25 +72,30 @@ class Scenario:
         self.command_pipes[source].send((method_name, arguments))
         return self.command_pipes[source].recv()
 
+    def choose_node(self):
+        return self.random.choice([node for node in self.cluster.nodes if node["id"] != self.unused_node_id])
+
     def open_session(self, role, node=None):
-        node = node or self.random.choice(self.cluster.nodes)
+        node = node or self.choose_node()
         return RecordedSession(self.events, node, role, self.options.statement_timeout)
 
     def fetch_rows(self, sql):
-        with SqlConnection(self.random.choice(self.cluster.nodes)) as connection:
+        with SqlConnection(self.choose_node()) as connection:
             return connection.fetch_rows(sql)
 
     def create_schema(self):
         self.fetch_rows(SCHEMA + "".join(f"; CREATE SOURCE {source}" for source in self.sources))
+        for source, server in self.postgres_servers.items():
+            self.fetch_rows(f"CREATE SOURCE {source} FROM POSTGRES '{server.url}' PUBLICATION 'mirror'")
 
-    def choose_leader(self):
-        """Returns a source and the node that leads it."""
-        source = self.random.choice(self.sources)
+    def choose_leader(self, sources=None):
+        """Returns one of sources, or of all modelled sources, and the node that leads it."""
+        source = self.random.choice(sources or self.options.source_names)
         sql = f"SELECT leader_node_id FROM system.sources WHERE name = '{source}' AND leader_node_id IS NOT NULL"
         rows = []
         wait_until(lambda: rows.extend(self.fetch_rows(sql)) or rows, f"leader of source={source}")
         self.events.append_event("target", source=source, node=int(rows[0][0]))
-        return source, self.cluster.nodes[int(rows[0][0]) - 1]
+        return source, next(node for node in self.cluster.nodes if node["id"] == int(rows[0][0]))
 
     @contextmanager
     def record_phase(self, name):
@@ -131,15 +151,18 @@ class Scenario:
         except (OSError, RuntimeError):
             pass  # The node is down, so this sample is missing.
 
+    def export_sources(self, watermarks, node=None):
+        for source, watermark in watermarks.items():
+            with self.open_session("saved_state", node) as session:
+                session.change_settings(snapshot_sources=source, min_snapshot_timestamp=watermark)
+                for name in ["counters", "account_export", "tag_export"]:
+                    session.run_query(name)
+
     def read_saved_state(self, watermarks):
         """Reads each source at its acknowledged watermark, while no sender runs that could redeliver lost data."""
         for node in self.cluster.nodes:
             wait_until(lambda: is_ready(node), f"readiness of node={node['id']}", self.options.recovery_timeout)
-        for source, watermark in watermarks.items():
-            with self.open_session("saved_state") as session:
-                session.change_settings(snapshot_sources=source, min_snapshot_timestamp=watermark)
-                for name in ["counters", "account_export", "tag_export"]:
-                    session.run_query(name)
+        self.export_sources(watermarks)
         sql = "SELECT name, saved_sequence, watermark_micros, anomaly_count FROM system.sources"
         sql += " WHERE name LIKE 'modelled%'"
         for source, *values in self.fetch_rows(sql):
@@ -162,7 +185,7 @@ class Scenario:
             self.call_sender(source, "start_ingest", self.random.choice([0, 3_000]))
 
     def get_backup_directory(self, node):
-        return self.options.record_directory / f"backup-{node['id']}"
+        return self.options.record_directory / f"data/disk-copy-{node['id']}"
 
     def back_up_disks(self):
         if not any("old_disk" in fault for fault in self.options.faults):
@@ -188,11 +211,14 @@ class Scenario:
             for node in nodes:
                 os.kill(node["pid"], signal.SIGCONT)
 
-    @contextmanager
-    def restart_nodes(self, nodes, signal_number=signal.SIGKILL):
+    def stop_nodes(self, nodes, signal_number=signal.SIGKILL):
         for node in nodes:
             self.events.append_event("outage", node=node["id"], is_pause=False)
         self.cluster.stop_nodes(nodes, signal_number)
+
+    @contextmanager
+    def restart_nodes(self, nodes, signal_number=signal.SIGKILL):
+        self.stop_nodes(nodes, signal_number)
         yield
         self.cluster.start_nodes()
 
@@ -203,6 +229,35 @@ class Scenario:
     def pause_leader(self):
         with self.pause_nodes([self.choose_leader()[1]]):
             time.sleep(4)
+
+    def slow_disk(self):
+        """Delays each write of a leader's write-ahead log, with strace."""
+        node = self.choose_leader(self.options.postgres_source_names)[1]
+        threads = Path(f"/proc/{node['pid']}/task").iterdir()
+        thread_id = next(thread.name for thread in threads if read_thread_name(thread).startswith("log-write"))
+        calls, trace_path = "/^(pwrite|f(data)?sync)", self.options.record_directory / "slow-disk.trace"
+        command = ["strace", "-qq", "-o", trace_path, "-p", thread_id, f"--trace={calls}"]
+        with subprocess.Popen([*command, f"--inject={calls}:delay_exit={SLOW_DISK_DELAY}"]) as process:
+            start_time = get_time()
+            time.sleep(SLOW_DISK_SECONDS)
+            self.events.append_event("slow_disk", node=node["id"], start_time=start_time)
+            process.terminate()
+        if "DELAYED" not in trace_path.read_text():
+            raise RuntimeError(f"strace delayed no write of node={node['id']}")
+
+    def pause_store(self):
+        start_time = get_time()
+        self.cluster.store.process.send_signal(signal.SIGSTOP)
+        time.sleep(8)
+        self.cluster.store.process.send_signal(signal.SIGCONT)
+        self.events.append_event("store_outage", start_time=start_time)
+
+    def kill_postgres(self):
+        """Crashes a PostgreSQL server and the node that reads its WAL."""
+        source, node = self.choose_leader(self.options.postgres_source_names)
+        self.postgres_servers[source].kill_server()
+        with self.restart_nodes([node]):
+            self.postgres_servers[source].start_server()
 
     def kill_two_nodes(self):
         with self.restart_nodes(self.random.sample(self.cluster.nodes, 2)):
@@ -227,8 +282,8 @@ class Scenario:
         node = self.choose_leader()[1]
         with self.restart_nodes([node]):
             for path in Path(node["data_directory"]).rglob("*.wal"):
-                for _ in range(20):
-                    invert_bytes(path, self.random.randrange(path.stat().st_size + 1))
+                data = path.read_bytes()
+                path.write_bytes(invert_bytes(data, [self.random.randrange(len(data) + 1) for _ in range(20)]))
 
     def restart_gracefully(self):
         for node in list(self.cluster.nodes):
@@ -247,13 +302,13 @@ class Scenario:
         self.kill_all(self.choose_leader()[1])
 
     def kill_leader_and_sender(self):
-        source, node = self.choose_leader()
+        source, node = self.choose_leader(self.sources)
         with self.restart_nodes([node]):
             self.call_sender(source, "kill_ingest")
             self.call_sender(source, "start_ingest", 3_000)
 
     def kill_in_large_transaction(self):
-        source, node = self.choose_leader()
+        source, node = self.choose_leader(self.sources)
         self.call_sender(source, "call_generator", "queue_large_transaction", LARGE_TRANSACTION_CHANGE_COUNT)
         time.sleep(0.15 + 0.2 * self.random.random())
         with self.restart_nodes([node]):
@@ -273,6 +328,9 @@ class Scenario:
 
     def reload_table(self):
         self.call_sender(self.sources[0], "call_generator", "queue_tag_truncate")
+        for source in self.postgres_servers:
+            self.call_sender(source, "call_generator", "queue_tag_reload")
+            self.fetch_rows(f"ALTER SOURCE {source} RELOAD TABLE tag")
         for source in self.sources[1:]:
             self.call_sender(source, "call_generator", "queue_tag_reload")
             with self.open_session("reload") as session:
@@ -280,12 +338,19 @@ class Scenario:
                     session.run_query("all_tables")
                     time.sleep(0.02)
         time.sleep(1)
+        for node in self.cluster.nodes:
+            with self.open_session("reload", node) as session:
+                session.change_settings(min_snapshot_timestamp=get_time())
+                wait_until(lambda: not session.run_query("all_tables").sqlstate, "end of the reloads")
 
     def alter_table(self):
         if not self.has_priority_column:
             self.fetch_rows("ALTER TABLE account ADD COLUMN priority integer DEFAULT 5")
             self.has_priority_column = True
-            for source in self.sources:
+            for server in self.postgres_servers.values():
+                with SqlConnection(server.address) as connection:
+                    connection.fetch_rows("ALTER TABLE account ADD COLUMN priority integer DEFAULT 5")
+            for source in self.options.source_names:
                 self.call_sender(source, "enable_priority_column")
             self.fetch_rows("ALTER TABLE account ALTER COLUMN revision TYPE bigint")
         for default_value in self.random.sample(range(1_000), 3):
@@ -321,7 +386,8 @@ class Scenario:
         change_source("source_dropped", f"DROP SOURCE {TEMPORARY_SOURCE}")
 
     def add_node(self):
-        self.cluster.start_nodes(len(self.cluster.nodes) + 1)
+        self.cluster.add_node()
+        self.cluster.start_nodes()
         time.sleep(8)
         self.back_up_disks()
 

@@ -9,7 +9,7 @@ import os
 import subprocess
 import time
 
-from change_generator import ChangeGenerator, format_change
+from change_generator import TEMPORARY_SOURCE, ChangeGenerator, format_change
 from event_log import EventLog, get_change_log_path, get_time
 
 TICK_SECONDS = 0.003
@@ -23,10 +23,12 @@ class Sender:
 
     def __init__(self, source, options, ingest_servers, command_pipe):
         self.source = source
-        self.command = [options.livemirror, "ingest", "--servers", ingest_servers, "--source", source]
-        self.changes_per_second = options.rate / options.sources
+        self.options = options
+        self.program = options.livemirror if source == TEMPORARY_SOURCE else options.initial_livemirror
+        self.arguments = ["ingest", "--servers", ingest_servers, "--source", source, *options.tls_arguments]
+        self.changes_per_second = options.rate / len(options.source_names)
         self.command_pipe = command_pipe
-        self.generator = ChangeGenerator(f"{options.seed}/{source}", options.rows // options.sources)
+        self.generator = ChangeGenerator(f"{options.seed}/{source}", options.rows // len(options.source_names))
         self.events = EventLog(options.record_directory, source)
         self.change_log = open(get_change_log_path(options.record_directory, source), "a+b", buffering=0)
         self.stderr_path = options.record_directory / f"{source}.stderr"
@@ -34,7 +36,7 @@ class Sender:
         self.generated_offset = self.sent_offset = self.saved_sequence = self.watermark = 0
         self.process = None
         self.unparsed_output = b""
-        self.is_finished = False
+        self.is_finished = self.expects_data_loss = False
 
     def run_loop(self):
         self.command_pipe.recv()  # The first message starts the source.
@@ -49,8 +51,9 @@ class Sender:
                 if self.process:
                     self.send_available_bytes()
                     if self.process.poll() is not None:
-                        self.record_exit("unexpected")
-                        self.start_ingest(0)
+                        self.record_exit("data_loss" if self.expects_data_loss else "unexpected")
+                        if not self.expects_data_loss:
+                            self.start_ingest(0)
                 if self.command_pipe.poll(max(0, now + TICK_SECONDS - time.monotonic())):
                     method_name, arguments = self.command_pipe.recv()
                     self.command_pipe.send(getattr(self, method_name)(*arguments))
@@ -118,8 +121,9 @@ class Sender:
         self.sent_offset = self.end_offsets[max(0, self.saved_sequence - redelivery_count)]
         self.unparsed_output = b""
         with open(self.stderr_path, "w") as stderr:
+            command = [self.program, *self.arguments]
             self.process = subprocess.Popen(
-                self.command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, bufsize=0
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, bufsize=0
             )
         fcntl.fcntl(self.process.stdin, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
         os.set_blocking(self.process.stdin.fileno(), False)
@@ -129,6 +133,22 @@ class Sender:
         self.process.kill()
         self.record_exit("killed")
         return self.watermark
+
+    def get_watermark(self):
+        return self.watermark
+
+    def replace_program(self):
+        self.program = self.options.livemirror
+
+    def expect_data_loss(self):
+        self.expects_data_loss = True
+
+    def resend_after_loss(self, saved_sequence):
+        if self.process:
+            self.kill_ingest()
+        self.events.append_event("rollback", source=self.source)
+        self.expects_data_loss, self.saved_sequence = False, saved_sequence
+        self.start_ingest(0)
 
     def send_failing_transaction(self, cause):
         invalid_line = format_change("update", "account", '"account_id":-1', '"category":"not_a_number"')

@@ -1,6 +1,11 @@
 """A client of PostgreSQL's simple query protocol. Unlike a driver, it exposes the order of notices and rows."""
 
+import base64
+import hashlib
+import hmac
+import os
 import socket
+import ssl
 import struct
 from dataclasses import dataclass, field
 
@@ -8,6 +13,8 @@ CONNECTION_LOST = "connection_lost"
 CLIENT_TIMEOUT = "client_timeout"
 SOCKET_TIMEOUT_SECONDS = 90
 PROTOCOL_VERSION = 3 << 16
+TLS_REQUEST_CODE = 80877103
+SASL_START, SASL_CONTINUE = 10, 11
 
 
 @dataclass
@@ -36,6 +43,20 @@ def parse_row(payload):
     return values
 
 
+def format_message(tag, body):
+    return tag + struct.pack("!i", len(body) + 4) + body
+
+
+def format_scram_proof(first_message, challenge):
+    """Returns the client's final SCRAM-SHA-256 message (RFC 5802) for the password in LIVEMIRROR_PASSWORD."""
+    fields = dict(part.split(b"=", 1) for part in challenge.split(b","))
+    password = os.environ["LIVEMIRROR_PASSWORD"].encode()
+    salted_password = hashlib.pbkdf2_hmac("sha256", password, base64.b64decode(fields[b"s"]), int(fields[b"i"]))
+    key, message = hmac.digest(salted_password, b"Client Key", "sha256"), b"c=biws,r=" + fields[b"r"]
+    signature = hmac.digest(hashlib.sha256(key).digest(), b",".join([first_message, challenge, message]), "sha256")
+    return message + b",p=" + base64.b64encode(bytes(left ^ right for left, right in zip(key, signature)))
+
+
 class SqlConnection:
     def __init__(self, node):
         self.socket = socket.create_connection((node["host"], node["sql_port"]), timeout=SOCKET_TIMEOUT_SECONDS)
@@ -43,10 +64,17 @@ class SqlConnection:
         # A machine that loses power closes no connection. A keepalive probe gets a reset once it is back.
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
+        if node.get("ca_certificate"):
+            self.socket.sendall(struct.pack("!ii", 8, TLS_REQUEST_CODE))
+            if self.socket.recv(1) != b"S":
+                raise ConnectionError(f"node={node} refused TLS")
+            context = ssl.create_default_context(cafile=node["ca_certificate"])
+            self.socket = context.wrap_socket(self.socket, server_hostname=node["host"])
+        self.scram_first_message = b"n=,r=" + base64.b64encode(os.urandom(18))
         self.input = self.socket.makefile("rb", 1 << 16)
         self.parameter_snapshot = None
         self.is_open = True
-        parameters = b"user\0livemirror\0database\0livemirror\0\0"
+        parameters = f"user\0livemirror\0database\0{node.get('database', 'livemirror')}\0\0".encode()
         reply = self.exchange_messages(struct.pack("!ii", len(parameters) + 8, PROTOCOL_VERSION) + parameters)
         if reply.sqlstate:
             self.close()
@@ -66,8 +94,7 @@ class SqlConnection:
     def execute_sql(self, sql):
         if not self.is_open:
             return Reply(sqlstate=CONNECTION_LOST, message="the connection is closed")
-        body = sql.encode() + b"\0"
-        return self.exchange_messages(b"Q" + struct.pack("!i", len(body) + 4) + body)
+        return self.exchange_messages(format_message(b"Q", sql.encode() + b"\0"))
 
     def fetch_rows(self, sql):
         reply = self.execute_sql(sql)
@@ -81,6 +108,14 @@ class SqlConnection:
             raise ConnectionError("the server closed the connection")
         return data
 
+    def answer_authentication(self, payload):
+        code = int.from_bytes(payload[:4], "big")
+        if code == SASL_START:
+            message = b"n,," + self.scram_first_message
+            self.socket.sendall(format_message(b"p", b"SCRAM-SHA-256\0" + struct.pack("!i", len(message)) + message))
+        elif code == SASL_CONTINUE:
+            self.socket.sendall(format_message(b"p", format_scram_proof(self.scram_first_message, payload[4:])))
+
     def exchange_messages(self, request):
         reply = Reply(parameter_snapshot=self.parameter_snapshot)
         try:
@@ -92,6 +127,8 @@ class SqlConnection:
                     reply.rows.append(parse_row(payload))
                 elif tag == b"Z":
                     return reply
+                elif tag == b"R":
+                    self.answer_authentication(payload)
                 elif tag == b"E":
                     fields = parse_fields(payload)
                     reply.sqlstate, reply.message = fields["C"], fields["M"]
