@@ -115,8 +115,12 @@ public class BufferTable {
                 return false;
             }
             if (SLOTS.compareAndSet(slots, index, slot, (slot + (1L << VERSION_SHIFT)) & VERSION_MASK)) {
+                onBufferRemoved(index);
                 return true;
             }
         }
     }
+
+    /** Runs when a buffer has become absent, before its memory is reused. */
+    protected void onBufferRemoved(int index) {}
 }

@@ -216,12 +216,15 @@ public final class AppendableColumn implements EncodedColumn {
         return bits;
     }
 
-    /** Loads what {@link #getBlock} reads first, and returns a meaningless value that the caller must store. */
-    public long touchBlock(int blockIndex) {
-        Generation current = generation;
-        return current.blocks[Math.min(blockIndex, current.blocks.length - 1)] == null
-                ? current.tailMinimum
-                : current.blockCount;
+    @Override
+    public @Nullable ColumnBlock findAddressableBlock(int blockIndex) {
+        return blockIndex < generation.blockCount ? getBlock(blockIndex) : null;
+    }
+
+    /** Returns the last, incomplete block if it has {@code rowIndex} and is on the heap. For the writer, until its next append. */
+    @Nullable
+    VectorBuffer findTail(int rowIndex) {
+        return rowIndex >>> BLOCK_SHIFT == generation.blockCount && largeTail == null ? tail : null;
     }
 
     private static ColumnStatistics computeStatistics(ColumnVector vector, int from, int to) {

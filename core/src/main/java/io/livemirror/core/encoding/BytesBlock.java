@@ -186,7 +186,7 @@ public record BytesBlock(MemorySegment data, int rowCount, int width, int prefix
         }
     }
 
-    public int getOffsetPosition(int rowIndex) {
+    private int getOffsetPosition(int rowIndex) {
         return NullBitmaps.computeByteSize(rowCount, statistics) + rowIndex * width;
     }
 

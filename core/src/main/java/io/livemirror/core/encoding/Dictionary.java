@@ -10,9 +10,4 @@ public record Dictionary(BytesVector values, int size) {
         return Arrays.equals(
                 values.data(), entryStart, entryStart + values.lengths()[code], data, start, start + length);
     }
-
-    /** Loads an entry into the processor's cache, and returns a meaningless value that the caller must store. */
-    public long touchEntry(int code) {
-        return values.lengths()[code] == 0 ? 0 : values.data()[values.starts()[code]];
-    }
 }

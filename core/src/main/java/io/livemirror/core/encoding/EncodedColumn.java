@@ -89,6 +89,14 @@ public interface EncodedColumn {
         }
     }
 
+    /**
+     * Returns a block that stays at its address until the column's owner is told of its removal, and whose memory stays readable
+     * even then. Returns null for any other block, or one that is not in memory.
+     */
+    default @Nullable ColumnBlock findAddressableBlock(int blockIndex) {
+        return null;
+    }
+
     /** Like {@link #gather}, for at least one row, all of one block. */
     default void gatherInBlock(int[] rowIndexes, int from, int to, VectorBuffer target) {
         getBlock(rowIndexes[from] >>> BLOCK_SHIFT).gather(rowIndexes, from, to, target);

@@ -60,10 +60,6 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
         gatherNulls(rowIndexes, from, to, target, offset);
     }
 
-    public long getValuePosition(int rowIndex) {
-        return getValueOffset() + (long) rowIndex * width;
-    }
-
     void gatherNulls(int[] rowIndexes, int from, int to, VectorBuffer target, int offset) {
         if (statistics.hasNulls()) {
             NullBitmaps.gatherNulls(data, rowIndexes, from, to, target.getMutableNulls(), offset);

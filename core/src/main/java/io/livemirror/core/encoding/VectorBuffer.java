@@ -98,6 +98,28 @@ public final class VectorBuffer {
         return bits;
     }
 
+    /** Returns a meaningless value that depends on a row's long, or on the bounds of its string. */
+    long touchRow(int rowIndex) {
+        return (hasNulls && nulls[rowIndex] ? 1 : 0)
+                + (holdsLongs ? longs[rowIndex] : starts[rowIndex] + lengths[rowIndex]);
+    }
+
+    /** Like {@link #touchRow}, for the bytes of the string. */
+    long touchBytes(int rowIndex) {
+        return holdsLongs ? 0 : data[starts[rowIndex]] + data[starts[rowIndex] + lengths[rowIndex]];
+    }
+
+    /** Copies a row of a buffer that holds neither dictionary codes nor digits. */
+    void appendPlainRow(VectorBuffer source, int rowIndex) {
+        if (source.hasNulls && source.nulls[rowIndex]) {
+            appendNull();
+        } else if (holdsLongs) {
+            appendLong(source.longs[rowIndex]);
+        } else {
+            appendBytes(source.data, source.starts[rowIndex], source.lengths[rowIndex]);
+        }
+    }
+
     /** Returns a number that changes whenever an earlier result of {@link #toVector} stops seeing the appended rows. */
     int getArrayVersion() {
         return arrayVersion;
@@ -186,6 +208,17 @@ public final class VectorBuffer {
             digitScale = valueScale;
         }
         return digitScale == valueScale;
+    }
+
+    /** Copies one row of {@code vector}, which may be this buffer's own. */
+    public void appendRow(ColumnVector vector, int rowIndex) {
+        if (vector.isNull(rowIndex)) {
+            appendNull();
+        } else if (vector instanceof LongVector source) {
+            appendLong(source.values()[rowIndex]);
+        } else {
+            appendString(vector, rowIndex);
+        }
     }
 
     /** Copies {@code count} rows of {@code vector} from {@code offset}. */

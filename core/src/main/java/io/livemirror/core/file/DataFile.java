@@ -25,11 +25,13 @@ public final class DataFile {
     private final byte[] footer;
     private final byte[] trailer;
     private final int[] columnIds;
+    private final BlockRemovalListener removalListener;
     /** Created on first use, because a node has a file per 100,000 rows and reads few columns of most. */
     private final AtomicReferenceArray<@Nullable FileColumn> columns;
 
     @SuppressWarnings("ByteBufferBackingArray")
-    private DataFile(CheckedFile content, ByteBuffer footer, ByteBuffer trailer) {
+    private DataFile(CheckedFile content, ByteBuffer footer, ByteBuffer trailer, BlockRemovalListener removalListener) {
+        this.removalListener = removalListener;
         this.trailer = trailer.array();
         this.content = content;
         this.footer = footer.array();
@@ -65,11 +67,16 @@ public final class DataFile {
                 statistics,
                 previousDirectory.offset() + previousDirectory.size(),
                 dictionary,
-                Extent.readFrom(entry));
+                Extent.readFrom(entry),
+                removalListener);
     }
 
     /** Reads the footer. The caller closes {@code file}. */
     public static DataFile open(CheckedFile file) {
+        return open(file, (_, _) -> {});
+    }
+
+    public static DataFile open(CheckedFile file, BlockRemovalListener removalListener) {
         ByteBuffer trailer = file.readTrailer(FileFormat.TRAILER_SIZE, FileFormat.MAGIC);
         Extent footer = Extent.readFrom(trailer);
         int version = trailer.getInt();
@@ -79,7 +86,7 @@ public final class DataFile {
         if (footer.getEndOffset() != file.file().getByteSize() - FileFormat.TRAILER_SIZE) {
             throw file.createCorruptionError("the footer does not end at the trailer");
         }
-        return new DataFile(file, footer.readContent(file, "the footer"), trailer);
+        return new DataFile(file, footer.readContent(file, "the footer"), trailer, removalListener);
     }
 
     public int getRowCount() {

@@ -32,6 +32,7 @@ final class FileColumn {
     final Extent directoryExtent;
     final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
     final Supplier<SymbolTable> symbolSupplier = this::getSymbols;
+    private final BlockRemovalListener removalListener;
 
     /** Negative until a reader has computed it. */
     volatile int maxByteLength = -1;
@@ -49,7 +50,9 @@ final class FileColumn {
             ColumnStatistics statistics,
             long startOffset,
             Extent dictionaryExtent,
-            Extent directoryExtent) {
+            Extent directoryExtent,
+            BlockRemovalListener removalListener) {
+        this.removalListener = removalListener;
         this.file = file;
         this.columnId = columnId;
         this.type = type;
@@ -81,7 +84,7 @@ final class FileColumn {
     private synchronized BufferTable createBuffers() {
         BufferTable table = buffers.get();
         if (table == null) {
-            table = new BufferTable(getHeadSlot(type.getPhysicalType() == PhysicalType.LONG ? 0 : getBlockCount()));
+            table = new ColumnBuffers(this);
             buffers = new WeakReference<>(table);
         }
         return table;
@@ -152,6 +155,27 @@ final class FileColumn {
         readDictionary();
         for (int blockIndex = 0; blockIndex < getBlockCount(); blockIndex++) {
             FileFormat.readBlockExtent(directory, blockIndex).verifyContent(file, describeSlot(blockIndex));
+        }
+    }
+
+    /** It has no reference to the column, because the pool keeps it after the file has been closed. */
+    private static final class ColumnBuffers extends BufferTable {
+        private final BlockRemovalListener removalListener;
+        private final int columnId;
+        private final int blockCount;
+
+        ColumnBuffers(FileColumn column) {
+            super(column.getHeadSlot(column.type.getPhysicalType() == PhysicalType.LONG ? 0 : column.getBlockCount()));
+            removalListener = column.removalListener;
+            columnId = column.columnId;
+            blockCount = column.getBlockCount();
+        }
+
+        @Override
+        protected void onBufferRemoved(int index) {
+            if (index < blockCount) {
+                removalListener.onBlockRemoved(columnId, index);
+            }
         }
     }
 }

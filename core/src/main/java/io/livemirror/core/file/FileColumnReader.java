@@ -96,6 +96,15 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     @Override
+    public @Nullable ColumnBlock findAddressableBlock(int blockIndex) {
+        if (isAbsent(blockIndex)) {
+            return null;
+        }
+        ColumnBlock pinned = getBlock(blockIndex);
+        return pool.isPermanent(BufferTable.getAddress(getBuffers().markReferenced(blockIndex))) ? pinned : null;
+    }
+
+    @Override
     public int getMaxByteLength() {
         if (column.maxByteLength < 0) {
             column.maxByteLength = column.type.getPhysicalType() == PhysicalType.LONG ? 0 : computeMaxByteLength();

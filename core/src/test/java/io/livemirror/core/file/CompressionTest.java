@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.AppendableColumn;
+import io.livemirror.core.encoding.BlockAddressTable;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.RandomColumn;
+import io.livemirror.core.encoding.ScatteredReader;
 import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.Values;
@@ -26,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,7 @@ class CompressionTest {
 
     private final Random random = new Random(1);
     private final Map<Integer, SymbolTable> symbols = new HashMap<>();
+    private final Map<DataFile, BlockAddressTable> addressesByFile = new HashMap<>();
     private final BufferPool pool = new BufferPool(256 << 20, () -> 256 << 20);
 
     @Test
@@ -114,6 +120,36 @@ class CompressionTest {
         }
     }
 
+    @Test
+    void scatteredReadsOfAWriteBufferAreExact() {
+        for (int shape = 0; shape < RandomColumn.SHAPE_COUNT; shape++) {
+            RandomColumn data = RandomColumn.generate(shape, ROW_COUNT, random);
+            checkScatteredReads(
+                    createAddresses(data.type(), Integer.MAX_VALUE, data::column), data.type(), data.values());
+        }
+    }
+
+    @Test
+    void scatteredReadIsExactIfThePoolReusesItsBlockDuringTheRound() throws IOException {
+        List<Object> values = generateValues(_ -> createSentence());
+        List<Object> otherValues = generateValues(_ -> createSentence());
+        DataFile file = writeValues(DataType.TEXT, values);
+        DataFile otherFile = writeValues(DataType.TEXT, otherValues);
+        checkScatteredReads(file, DataType.TEXT, values);
+        ScatteredReader reader = new ScatteredReader();
+        reader.startRound(new int[1]);
+        IntStream.range(0, 200).forEach(row -> reader.addRow(addressesByFile.get(file), row));
+        reader.loadValues();
+
+        pool.evictAllBuffers();
+        checkScatteredReads(otherFile, DataType.TEXT, otherValues);
+
+        VectorBuffer buffer = new VectorBuffer(DataType.TEXT);
+        IntStream.range(0, 200).forEach(row -> reader.appendValue(0, row, buffer));
+        assertThat(RandomColumn.listValues(DataType.TEXT, buffer)).isEqualTo(values.subList(0, 200));
+        checkScatteredReads(file, DataType.TEXT, values);
+    }
+
     private String createSentence() {
         return random.ints(random.nextInt(40), 0, WORDS.size())
                         .mapToObj(WORDS::get)
@@ -146,8 +182,14 @@ class CompressionTest {
                         .map(column -> new ColumnSlice(column, rowIndexes, rowIndexes.length))
                         .toList());
         writer.finish();
-        return DataFile.open(
-                new CheckedFile(ReadableFile.wrapSegment(MemorySegment.ofArray(output.toByteArray())), "data"));
+        AtomicReference<BlockAddressTable> addresses = new AtomicReference<>();
+        DataFile file = DataFile.open(
+                new CheckedFile(ReadableFile.wrapSegment(MemorySegment.ofArray(output.toByteArray())), "data"),
+                (columnId, blockIndex) -> addresses.get().removeBlock(columnId, blockIndex));
+        addresses.set(
+                createAddresses(columns.getFirst().getType(), file.getRowCount(), () -> file.openColumn(1, pool)));
+        addressesByFile.put(file, addresses.get());
+        return file;
     }
 
     private void checkRewrite(List<DataFile> files, List<List<Object>> contents) throws IOException {
@@ -179,12 +221,25 @@ class CompressionTest {
         checkScatteredReads(file, column.getType(), values);
     }
 
+    private static BlockAddressTable createAddresses(DataType type, int maxRowCount, Supplier<EncodedColumn> opener) {
+        return new BlockAddressTable(
+                List.of(new ColumnSchema(1, "value", type, true, null)), maxRowCount, _ -> opener.get());
+    }
+
     private void checkScatteredReads(DataFile file, DataType type, List<Object> values) {
+        checkScatteredReads(addressesByFile.get(file), type, values);
+    }
+
+    private void checkScatteredReads(BlockAddressTable addresses, DataType type, List<Object> values) {
         int[] rowIndexes = random.ints(5_000, 0, values.size()).toArray();
         ScatteredReader reader = new ScatteredReader();
         VectorBuffer buffer = new VectorBuffer(type);
-        Arrays.stream(rowIndexes).forEach(row -> reader.requestValue(file, pool, 1, row, buffer));
-        reader.readValues();
+        for (int start = 0; start < rowIndexes.length; start += 50) {
+            reader.startRound(new int[1]);
+            Arrays.stream(rowIndexes, start, start + 50).forEach(rowIndex -> reader.addRow(addresses, rowIndex));
+            reader.loadValues();
+            IntStream.range(0, 50).forEach(row -> reader.appendValue(0, row, buffer));
+        }
         assertThat(RandomColumn.listValues(type, buffer).toArray())
                 .isEqualTo(Arrays.stream(rowIndexes).mapToObj(values::get).toArray());
     }

@@ -28,6 +28,17 @@ public record TableChanges(
         return operations.length;
     }
 
+    /** Returns whether the row at {@code rowIndex} omits no value. */
+    public boolean isRowComplete(int rowIndex) {
+        for (int columnIndex = 0; omitted != null && columnIndex < omitted.length; columnIndex++) {
+            boolean[] flags = omitted[columnIndex];
+            if (flags != null && flags[rowIndex]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the changes of the transactions from {@code startIndex} to {@code endIndex}, exclusive. */
     TableChanges slice(int startIndex, int endIndex) {
         int startChange = countChangesBefore(startIndex);

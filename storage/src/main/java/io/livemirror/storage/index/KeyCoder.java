@@ -1,6 +1,7 @@
 package io.livemirror.storage.index;
 
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.ScatteredReader;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.schema.ColumnSchema;
@@ -12,7 +13,7 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.memory.PairArray;
-import io.livemirror.storage.rowgroup.RowReader;
+import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.rowgroup.ValueGatherer;
 import java.util.Arrays;
@@ -38,7 +39,6 @@ public final class KeyCoder {
     private final int[][] layouts;
 
     private final long hashMask;
-    private final int schemaVersion;
 
     /** Creates a coder whose hashes have {@code hashBits} bits. Tests use few, to force collisions. */
     public KeyCoder(TableSchema schema, int hashBits) {
@@ -51,7 +51,6 @@ public final class KeyCoder {
                 ? createLayouts(columns.size())
                 : new int[0][];
         hashMask = (1L << hashBits) - 1;
-        schemaVersion = schema.version();
     }
 
     /** The first column is wide, or the last, or all are equal. */
@@ -181,20 +180,25 @@ public final class KeyCoder {
         }
     }
 
-    /** Returns the normalized keys of the first {@code count} of {@code rowIndexes}, each in its element of {@code rowGroups}. */
-    public ColumnVector[] readKeys(RowReader[] rowGroups, int[] rowIndexes, int count, ValueGatherer gatherer) {
+    /** Returns the normalized keys of the first {@code count} of {@code rowIndexes}, each in its element of {@code rowGroups}. For the replay thread. */
+    public ColumnVector[] readKeys(RowGroup[] rowGroups, int[] rowIndexes, int count, ValueGatherer gatherer) {
         VectorBuffer[] buffers = gatherer.startColumns(columns);
-        for (int keyIndex = 0; keyIndex < buffers.length; keyIndex++) {
-            for (int index = 0; index < count; index++) {
-                rowGroups[index].requestValue(
-                        gatherer.getReader(),
-                        columns.get(keyIndex),
-                        schemaVersion,
-                        rowIndexes[index],
-                        buffers[keyIndex]);
+        ScatteredReader reader = gatherer.getReader();
+        int[] keyIndexes = Vectors.createRange(0, buffers.length);
+        for (int start = 0; start < count; ) {
+            reader.startRound(keyIndexes);
+            int end = start;
+            for (; end < count && !reader.isRoundFull(); end++) {
+                reader.addRow(rowGroups[end].getData().getKeyAddresses(columns), rowIndexes[end]);
             }
+            reader.loadValues();
+            for (int keyIndex : keyIndexes) {
+                for (int row = 0; row < end - start; row++) {
+                    reader.appendValue(keyIndex, row, buffers[keyIndex]);
+                }
+            }
+            start = end;
         }
-        gatherer.getReader().readValues();
         ColumnVector[] keys = new ColumnVector[buffers.length];
         Arrays.setAll(keys, index -> buffers[index].toVector());
         return normalizeKeys(keys, count);

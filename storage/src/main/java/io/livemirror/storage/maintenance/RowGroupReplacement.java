@@ -1,5 +1,6 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
@@ -50,7 +51,10 @@ public abstract class RowGroupReplacement implements Task {
     public final void prepare() throws IOException {
         target = createTarget();
         if (target != null && target.getData() instanceof FileData file) {
-            file.prepareValueReads(table.getReplayedColumns());
+            List<ColumnSchema> columns = table.getReplayedColumns();
+            file.prepareValueReads(
+                    columns,
+                    columns.size() == table.getVersion().keyCoder().getColumns().size());
         }
         copiedThroughTimestamp = timestamp;
         copyNewDeletions();

@@ -1,20 +1,19 @@
 package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.encoding.BlockAddressTable;
+import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.SymbolTable;
-import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.file.FileColumnReader;
-import io.livemirror.core.file.ScatteredReader;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.core.type.TypeKind;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
@@ -46,7 +45,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     private FileData(CheckedFile content, BufferPool pool) {
         this.content = content;
         this.pool = pool;
-        file = DataFile.open(content);
+        file = DataFile.open(content, addresses);
         content.file().retainFrom(file.getSectionOffset(ROW_IDS_SECTION));
         rowIds = RowIdMap.openMap(file.openSection(ROW_IDS_SECTION, pool));
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).getInt();
@@ -119,8 +118,8 @@ public final class FileData extends RowData implements VerifiedCopy {
     }
 
     /** Reads {@code columns} in the background, because random keys would make replay load all their blocks within a few batches. */
-    public void prepareValueReads(List<ColumnSchema> columns) {
-        if (getRowCount() <= EncodedColumn.BLOCK_ROW_COUNT) {
+    public void prepareValueReads(List<ColumnSchema> columns, boolean areKeys) {
+        if (getRowCount() <= EncodedColumn.BLOCK_ROW_COUNT || columns.isEmpty()) {
             return;
         }
         try (RowReader reader = openReader()) {
@@ -129,6 +128,7 @@ public final class FileData extends RowData implements VerifiedCopy {
                     stored.prepareValueReads();
                 }
             }
+            getAddresses(columns, areKeys).recordAllBlocks();
         } catch (LivemirrorException _) {
             // A read that needs the value reports it.
         }
@@ -146,6 +146,14 @@ public final class FileData extends RowData implements VerifiedCopy {
     @Override
     public long getByteSize() {
         return file.getByteSize();
+    }
+
+    @Override
+    BlockAddressTable createAddresses(List<ColumnSchema> columns) {
+        return new BlockAddressTable(
+                columns,
+                getRowCount(),
+                column -> ColumnAdapter.adaptColumn(file.openColumn(column.id(), pool), column, getRowCount()));
     }
 
     @Override
@@ -172,6 +180,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     protected void freeResources() {
         file.releaseBuffers();
         rowIds.releasePages();
+        addresses.clearTables();
         content.close();
     }
 
@@ -188,19 +197,6 @@ public final class FileData extends RowData implements VerifiedCopy {
                 }
             }
             return column;
-        }
-
-        @Override
-        public void requestValue(
-                ScatteredReader reader, ColumnSchema column, int requestedVersion, int rowIndex, VectorBuffer target) {
-            if (requestedVersion == schemaVersion
-                    || (file.hasColumn(column.id(), column.type().getStoredType())
-                            && column.type().kind() != TypeKind.NUMERIC
-                            && column.formerScale() <= 0)) {
-                reader.requestValue(file, pool, column.id(), rowIndex, target);
-            } else {
-                RowReader.super.requestValue(reader, column, requestedVersion, rowIndex, target);
-            }
         }
 
         @Override

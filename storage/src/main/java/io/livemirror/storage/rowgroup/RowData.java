@@ -1,13 +1,17 @@
 package io.livemirror.storage.rowgroup;
 
+import io.livemirror.core.encoding.BlockAddressTable;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.storage.memory.ReferenceCounted;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a row group. The row group and each open reader hold one reference. */
 public abstract sealed class RowData extends ReferenceCounted permits WriteBuffer, FileData {
+    final BlockAddressCache addresses = new BlockAddressCache();
     private long maxRowBytes;
     private int boundSchemaVersion;
     private int boundRowCount = -1;
@@ -19,7 +23,7 @@ public abstract sealed class RowData extends ReferenceCounted permits WriteBuffe
     public abstract int getSchemaVersion();
 
     /** Returns an upper bound of the total length of one row's byte strings in {@code schema}. For the replay thread. */
-    public final long getMaxRowBytes(TableSchema schema) {
+    public long getMaxRowBytes(TableSchema schema) {
         if (boundSchemaVersion != schema.version() || boundRowCount != getRowCount()) {
             try (RowReader reader = openReader()) {
                 maxRowBytes = schema.columns().stream()
@@ -35,6 +39,27 @@ public abstract sealed class RowData extends ReferenceCounted permits WriteBuffe
 
     /** Returns a column of which only the type and the statistics may be read, or null if the rows were stored without it. */
     public abstract @Nullable EncodedColumn peekColumn(int columnId);
+
+    /** Returns the block addresses of the table's key columns. For the replay thread, until it asks for other key columns. */
+    public final BlockAddressTable getKeyAddresses(List<ColumnSchema> keyColumns) {
+        return getAddresses(keyColumns, true);
+    }
+
+    /** Like {@link #getKeyAddresses}, for all of the table's columns. */
+    public final BlockAddressTable getRowAddresses(List<ColumnSchema> columns) {
+        return getAddresses(columns, false);
+    }
+
+    final BlockAddressTable getAddresses(List<ColumnSchema> columns, boolean isKey) {
+        BlockAddressTable table = addresses.findTable(isKey);
+        if (table == null || !table.hasColumns(columns)) {
+            table = createAddresses(columns);
+            addresses.replaceTable(isKey, table);
+        }
+        return table;
+    }
+
+    abstract BlockAddressTable createAddresses(List<ColumnSchema> columns);
 
     /** Returns a reader that takes over one reference. */
     abstract RowReader createReader();

@@ -2,9 +2,7 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.EncodedColumn;
-import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.FileColumnReader;
-import io.livemirror.core.file.ScatteredReader;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.storage.RowGroupReader;
 
@@ -23,11 +21,5 @@ public interface RowReader extends RowGroupReader {
             stored.loadColumn();
         }
         return getAdaptedColumn(column);
-    }
-
-    /** Requests one value of {@code column}, which is from the table definition with {@code schemaVersion}. */
-    default void requestValue(
-            ScatteredReader reader, ColumnSchema column, int schemaVersion, int rowIndex, VectorBuffer target) {
-        reader.requestValue(getAdaptedColumn(column), rowIndex, target);
     }
 }

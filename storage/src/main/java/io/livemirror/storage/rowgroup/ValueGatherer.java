@@ -1,7 +1,7 @@
 package io.livemirror.storage.rowgroup;
 
+import io.livemirror.core.encoding.ScatteredReader;
 import io.livemirror.core.encoding.VectorBuffer;
-import io.livemirror.core.file.ScatteredReader;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
@@ -30,7 +30,6 @@ public final class ValueGatherer {
 
     /** Returns an empty buffer for each of {@code columns}, and invalidates the earlier ones. */
     public VectorBuffer[] startColumns(List<ColumnSchema> columns) {
-        reader.discardRequests();
         for (int index = usedBuffers.length - 1; index >= 0; index--) {
             VectorBuffer buffer = usedBuffers[index];
             if (buffer.getDataSize() + buffer.getRowCount() * Long.BYTES <= MAX_KEPT_BYTES) {

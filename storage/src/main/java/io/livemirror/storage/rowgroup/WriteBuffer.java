@@ -1,10 +1,12 @@
 package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.encoding.AppendableColumn;
+import io.livemirror.core.encoding.BlockAddressTable;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
@@ -36,6 +38,7 @@ public final class WriteBuffer extends RowData implements RowReader {
     private long encodedBytes;
     private long accountedHeapBytes;
     private long byteSize;
+    private long maxOwnRowBytes;
     private int rowCount;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads of a prefetch.
@@ -84,6 +87,10 @@ public final class WriteBuffer extends RowData implements RowReader {
     private void recordAppend(int count, long totalBytes) {
         rowCount += count;
         byteSize = totalBytes;
+        maxOwnRowBytes = 0;
+        for (AppendableColumn column : columns) {
+            maxOwnRowBytes += column.getMaxByteLength();
+        }
         long heapBytes =
                 Math.ceilDiv(totalBytes - encodedBytes, HEAP_ACCOUNTING_STEP_BYTES) * HEAP_ACCOUNTING_STEP_BYTES;
         if (heapBytes != accountedHeapBytes) {
@@ -110,6 +117,11 @@ public final class WriteBuffer extends RowData implements RowReader {
         long address = account.allocateBytes(size);
         allocations.addPair(address, size);
         return address;
+    }
+
+    @Override
+    public long getMaxRowBytes(TableSchema currentSchema) {
+        return currentSchema.version() == schema.version() ? maxOwnRowBytes : super.getMaxRowBytes(currentSchema);
     }
 
     public boolean hasReachedByteLimit() {
@@ -142,6 +154,11 @@ public final class WriteBuffer extends RowData implements RowReader {
         return findColumn(columnId);
     }
 
+    @Override
+    BlockAddressTable createAddresses(List<ColumnSchema> addressedColumns) {
+        return new BlockAddressTable(addressedColumns, Integer.MAX_VALUE, this::getAdaptedColumn);
+    }
+
     /** The columns have no state per reader. */
     @Override
     RowReader createReader() {
@@ -164,5 +181,6 @@ public final class WriteBuffer extends RowData implements RowReader {
             account.freeBytes(allocations.getKey(index), allocations.getValue(index));
         }
         heapAccount.addHeapBytes(-accountedHeapBytes);
+        addresses.clearTables();
     }
 }

@@ -219,16 +219,14 @@ final class ChangeReplayer {
                 activeGroup = group;
                 applyChange(changeIndex, 0, probes.getRowCount());
                 endSlice(changeIndex + 1, 1, Operation.countKeys(changes.operations()[changeIndex]), rowBytes);
-                try (PartialRowMerger merger = openMerger()) {
-                    writer.writeRow(group, merger.locateValuesOfOnlyRow());
-                }
+                createMerger().locateValuesOfOnlyRow(values -> writer.writeRow(group, values));
                 timeline.setNextRowId(sliceFirstRowId + 1);
             } finally {
                 writer.releaseReservation();
             }
         }
 
-        private PartialRowMerger openMerger() {
+        private PartialRowMerger createMerger() {
             return new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId);
         }
 
@@ -340,14 +338,7 @@ final class ChangeReplayer {
         }
 
         private boolean isComplete(int rowOffset) {
-            boolean[] @Nullable [] omitted = changes.omitted();
-            for (int columnIndex = 0; omitted != null && columnIndex < omitted.length; columnIndex++) {
-                boolean[] flags = omitted[columnIndex];
-                if (flags != null && flags[probes.getRowStart() + rowOffset]) {
-                    return false;
-                }
-            }
-            return true;
+            return changes.isRowComplete(probes.getRowStart() + rowOffset);
         }
 
         private void appendRows() {
@@ -355,9 +346,7 @@ final class ChangeReplayer {
             int[] offsets = new int[vectors.length];
             Arrays.fill(offsets, probes.getRowStart());
             if (changes.omitted() != null) {
-                try (PartialRowMerger merger = openMerger()) {
-                    vectors = merger.completeColumns(offsets, gatherer);
-                }
+                vectors = createMerger().completeColumns(offsets, gatherer);
                 table.recordReplayedColumns(changes.schema().columns());
             }
             WriteBuffer buffer =

@@ -6,7 +6,6 @@ import io.livemirror.storage.index.RunProber;
 import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
-import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.ValueGatherer;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableVersion;
@@ -151,22 +150,11 @@ final class RowLocator {
 
     /** Compares the stored keys of the first {@code count} candidates with their probes. */
     private void confirmCandidates(TableVersion version, KeyProbes probes, int count) {
-        RowReader[] readers = new RowReader[count];
-        int openCount = 0;
-        try {
-            for (; openCount < count; openCount++) {
-                readers[openCount] = candidateGroups[openCount].getData().openReader();
-            }
-            ColumnVector[] storedKeys = version.keyCoder().readKeys(readers, candidateRowIndexes, count, gatherer);
-            for (int index = 0; index < count; index++) {
-                int probeIndex = candidateProbeIndexes[index];
-                if (probes.matchesStoredKey(probeIndex, storedKeys, index)) {
-                    setLocation(probeIndex, candidateGroups[index], candidateRowIndexes[index], candidateRowIds[index]);
-                }
-            }
-        } finally {
-            for (int index = 0; index < openCount; index++) {
-                readers[index].close();
+        ColumnVector[] storedKeys = version.keyCoder().readKeys(candidateGroups, candidateRowIndexes, count, gatherer);
+        for (int index = 0; index < count; index++) {
+            int probeIndex = candidateProbeIndexes[index];
+            if (probes.matchesStoredKey(probeIndex, storedKeys, index)) {
+                setLocation(probeIndex, candidateGroups[index], candidateRowIndexes[index], candidateRowIds[index]);
             }
         }
     }

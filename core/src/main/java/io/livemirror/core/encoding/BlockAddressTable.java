@@ -1,0 +1,208 @@
+package io.livemirror.core.encoding;
+
+import static io.livemirror.core.encoding.EncodedColumn.BLOCK_MASK;
+import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
+import static io.livemirror.core.encoding.EncodedColumn.BLOCK_SHIFT;
+
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.vector.BytesVector;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The address and layout of the blocks of some columns of one row group, for {@link ScatteredReader}. The entries of one
+ * row are adjacent, whereas opening a block follows about ten references, most of them cache misses. One thread at a time
+ * records and reads blocks, and any thread may remove one.
+ *
+ * <p>An entry is two words. The first is 0 for an unknown block, and otherwise its descriptor:
+ *
+ * <pre>
+ * address / 8: 48 bits | prefix length or scale: 8 bits | has nulls: 1 bit | width: 4 bits | kind: 3 bits
+ * </pre>
+ *
+ * The second is the base of packed values, or the fixed length of suffixes above the offset of their prefix.
+ */
+public final class BlockAddressTable {
+    static final int UNKNOWN = 0;
+    static final int PACKED = 1;
+    static final int NUMERIC = 2;
+    static final int DICTIONARY = 3;
+    static final int BYTES = 4;
+    static final int COMPRESSED = 5;
+    static final int ENTRY_WORD_COUNT = 2;
+
+    private static final int WIDTH_SHIFT = 3;
+    private static final int NULLS_SHIFT = 7;
+    private static final int PREFIX_SHIFT = 8;
+    private static final int ADDRESS_SHIFT = 16;
+
+    private final List<ColumnSchema> columns;
+    private final int columnCount;
+    private final int maxRowCount;
+    private final Function<ColumnSchema, EncodedColumn> columnOpener;
+    final BytesVector[] dictionaries;
+    final SymbolTable[] symbols;
+
+    /** Each column that has been read and belongs to a write buffer. */
+    final @Nullable AppendableColumn[] bufferColumns;
+
+    long[] entries;
+    private List<ColumnSchema> equalColumns;
+    private volatile int removalCount;
+
+    /** {@code maxRowCount} is {@link Integer#MAX_VALUE} for a write buffer, of which only full blocks are recorded. */
+    public BlockAddressTable(
+            List<ColumnSchema> columns, int maxRowCount, Function<ColumnSchema, EncodedColumn> columnOpener) {
+        this.columns = columns;
+        equalColumns = columns;
+        this.maxRowCount = maxRowCount;
+        this.columnOpener = columnOpener;
+        columnCount = columns.size();
+        dictionaries = new BytesVector[columnCount];
+        symbols = new SymbolTable[columnCount];
+        bufferColumns = new AppendableColumn[columnCount];
+        int blockCount = maxRowCount == Integer.MAX_VALUE ? 1 : EncodedColumn.countBlocks(maxRowCount);
+        entries = new long[getEntryIndex(0, blockCount)];
+    }
+
+    /** Comparing lists takes a cache miss per column, so the last equal one is recognized by its identity. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasColumns(List<ColumnSchema> candidate) {
+        if (candidate != equalColumns && columns.equals(candidate)) {
+            equalColumns = candidate;
+        }
+        return candidate == equalColumns;
+    }
+
+    /** Records all blocks of a file that are in memory. */
+    public void recordAllBlocks() {
+        for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+            EncodedColumn column = columnOpener.apply(columns.get(columnIndex));
+            try {
+                for (int blockIndex = 0; blockIndex < EncodedColumn.countBlocks(maxRowCount); blockIndex++) {
+                    recordBlock(column, columnIndex, blockIndex);
+                }
+            } finally {
+                column.releaseBlocks();
+            }
+        }
+    }
+
+    /** Must be called before the memory of a block is reused. */
+    public synchronized void removeBlock(int columnId, int blockIndex) {
+        for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+            if (columns.get(columnIndex).id() == columnId) {
+                entries[getEntryIndex(columnIndex, blockIndex)] = 0;
+                removalCount++;
+                VarHandle.storeStoreFence();
+            }
+        }
+    }
+
+    /** What has been read through an entry is valid if this is the same before the entry was read and after the block. */
+    int getRemovalCount() {
+        VarHandle.acquireFence();
+        return removalCount;
+    }
+
+    /** Returns the index of the first entry of a row. */
+    int findEntries(int rowIndex) {
+        int index = getEntryIndex(0, Objects.checkIndex(rowIndex, maxRowCount) >>> BLOCK_SHIFT);
+        if (index >= entries.length) {
+            entries = Arrays.copyOf(entries, 2 * index);
+        }
+        return index;
+    }
+
+    /** Returns the size that a null bitmap has in the block of a row. */
+    int getBitmapBytes(int rowIndex) {
+        int rowCount = Math.min(BLOCK_ROW_COUNT, maxRowCount - (rowIndex & ~BLOCK_MASK));
+        return NullBitmaps.computeByteSize(rowCount, ColumnStatistics.UNKNOWN);
+    }
+
+    private int getEntryIndex(int columnIndex, int blockIndex) {
+        return (blockIndex * columnCount + columnIndex) * ENTRY_WORD_COUNT;
+    }
+
+    /** Reads a value through its column, and records its block for later reads. */
+    void appendThroughColumn(int columnIndex, int rowIndex, VectorBuffer target) {
+        EncodedColumn column = columnOpener.apply(columns.get(columnIndex));
+        try {
+            column.gather(new int[] {rowIndex}, 0, 1, target);
+            recordBlock(column, columnIndex, rowIndex >>> BLOCK_SHIFT);
+            if (column instanceof AppendableColumn appendable) {
+                bufferColumns[columnIndex] = appendable;
+            }
+        } finally {
+            column.releaseBlocks();
+        }
+    }
+
+    private void recordBlock(EncodedColumn column, int columnIndex, int blockIndex) {
+        int index = getEntryIndex(columnIndex, blockIndex);
+        switch (column.findAddressableBlock(blockIndex)) {
+            case PackedBlock block -> recordPacked(index, PACKED, block, 0);
+            case NumericBlock block -> recordPacked(index, NUMERIC, block.digits(), block.scale());
+            case DictionaryBlock block -> {
+                dictionaries[columnIndex] = block.dictionary().values();
+                recordPacked(index, DICTIONARY, block.codes(), 0);
+            }
+            case BytesBlock block -> recordBytes(index, BYTES, block);
+            case CompressedBlock block -> {
+                symbols[columnIndex] = block.symbols();
+                recordBytes(index, COMPRESSED, block.codes());
+            }
+            case null, default -> {}
+        }
+    }
+
+    private void recordPacked(int index, int kind, PackedBlock block, int scale) {
+        entries[index] = createDescriptor(kind, block.data(), block.width(), scale, block.statistics());
+        entries[index + 1] = block.getBase();
+    }
+
+    private void recordBytes(int index, int kind, BytesBlock block) {
+        ColumnStatistics statistics = block.statistics();
+        entries[index] = createDescriptor(kind, block.data(), block.width(), block.prefixLength(), statistics);
+        entries[index + 1] = (block.width() == 0 ? statistics.maximum() << Integer.SIZE : 0)
+                | BytesBlock.computePrefixOffset(block.rowCount(), block.width(), statistics);
+    }
+
+    private static long createDescriptor(
+            int kind, MemorySegment data, int width, int prefixLength, ColumnStatistics statistics) {
+        if (!data.isNative() || data.address() % Long.BYTES != 0 || prefixLength >>> Byte.SIZE != 0) {
+            return UNKNOWN;
+        }
+        return (data.address() / Long.BYTES) << ADDRESS_SHIFT
+                | (long) prefixLength << PREFIX_SHIFT
+                | (statistics.hasNulls() ? 1 << NULLS_SHIFT : 0)
+                | (long) width << WIDTH_SHIFT
+                | kind;
+    }
+
+    static int getKind(long descriptor) {
+        return (int) descriptor & ((1 << WIDTH_SHIFT) - 1);
+    }
+
+    static int getWidth(long descriptor) {
+        return (int) descriptor >>> WIDTH_SHIFT & 0xF;
+    }
+
+    /** Returns 1 if the block has a null bitmap, and otherwise 0. */
+    static int countBitmaps(long descriptor) {
+        return (int) descriptor >>> NULLS_SHIFT & 1;
+    }
+
+    static int getPrefixLength(long descriptor) {
+        return (int) descriptor >>> PREFIX_SHIFT & 0xFF;
+    }
+
+    static long getAddress(long descriptor) {
+        return (descriptor >>> ADDRESS_SHIFT) * Long.BYTES;
+    }
+}
