@@ -1,0 +1,92 @@
+package io.livemirror.client;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.livemirror.protocol.transport.EventLoops;
+import java.net.InetSocketAddress;
+import io.livemirror.protocol.ingest.IngestCodec;
+import io.livemirror.protocol.ingest.IngestMessage;
+import java.util.function.IntPredicate;
+import java.util.List;
+import java.util.Map;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.SimpleChannelInboundHandler;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.netty.channel.embedded.EmbeddedChannel;
+
+class IngestClientTest {
+    private static final IngestMessage.Description DESCRIPTION = new IngestMessage.Description(List.of(), List.of(), Map.of());
+
+    private final EventLoopGroup eventLoops = EventLoops.create("test-server", 1);
+    private final AtomicInteger requestCount = new AtomicInteger();
+
+    @AfterEach
+    void stopServer() {
+        EventLoops.stop(eventLoops);
+    }
+
+    @Test
+    void firstContactIsRetried() {
+        try (IngestClient client = connectToServer(requestNumber -> requestNumber == 3)) {
+            assertThat(client.describeCluster()).isEqualTo(DESCRIPTION);
+        }
+    }
+
+    @Test
+    void firstContactFailsAfterThreeAttempts() {
+        try (IngestClient client = connectToServer(requestNumber -> requestNumber > 3)) {
+            assertThatThrownBy(client::describeCluster).hasMessageContaining("cannot reach any node: 127.0.0.1:");
+        }
+    }
+
+    @Test
+    void laterOutageIsRetriedForLonger() {
+        try (IngestClient client = connectToServer(requestNumber -> requestNumber == 1 || requestNumber > 6)) {
+            client.describeCluster();
+
+            assertThat(client.describeCluster()).isEqualTo(DESCRIPTION);
+            assertThat(requestCount).hasValueGreaterThan(6);
+        }
+    }
+
+    /** Starts a server that closes the connection unless {@code isAnswered} accepts the request's number, counted from 1. */
+    private IngestClient connectToServer(IntPredicate isAnswered) {
+        Channel listener = new ServerBootstrap().group(eventLoops).channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel socket) {
+                        socket.pipeline().addLast(IngestCodec.createForServer(), new RequestHandler(isAnswered));
+                    }
+                }).bind("127.0.0.1", 0).syncUninterruptibly().channel();
+        // Loading the JSON codec takes seconds on a busy machine, which must not count against the client's timeout.
+        EmbeddedChannel codec = new EmbeddedChannel(IngestCodec.createForClient());
+        codec.writeOutbound(DESCRIPTION);
+        codec.writeInbound((Object) codec.readOutbound());
+        return IngestClient.connect(List.of("127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort()));
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<IngestMessage.Request> {
+        private final IntPredicate isAnswered;
+
+        RequestHandler(IntPredicate isAnswered) {
+            this.isAnswered = isAnswered;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, IngestMessage.Request request) {
+            if (isAnswered.test(requestCount.incrementAndGet())) {
+                var _ = context.write(new IngestMessage.Directory(1, Map.of(), 0, 1));
+                var _ = context.writeAndFlush(DESCRIPTION);
+            } else {
+                var _ = context.close();
+            }
+        }
+    }
+}
