@@ -1,5 +1,6 @@
 package io.livemirror.server.node;
 
+import io.livemirror.storage.memory.HeapPages;
 import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.server.config.MemoryLayout;
 import java.io.File;
@@ -30,7 +31,8 @@ public final class NodeLauncher {
                 formatConfigOption(configFile),
                 "@" + home.resolve("bin/jvm.options"),
                 "@" + home.resolve("bin/node.options"),
-                "-Xms" + (memory.heapBytes() >> 20) + "m",
+                "-Xms" + (HeapPages.computeInitialBytes(memory.heapBytes()) >> 20) + "m",
+"-XX:-ZUncommit",
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
                 "-XX:SoftMaxHeapSize=" + (long) (HeapGuard.MAX_USED_FRACTION * (memory.heapBytes() >> 20)) + "m",
                 "-XX:MaxDirectMemorySize=" + ((memory.networkBytes() + memory.storageBytes()) >> 20) + "m"));

@@ -26,10 +26,10 @@ public final class NodeMain {
         try {
             NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));
             NativeAllocator.setReleaseThreshold(MemoryLayout.computeReleaseThresholdBytes(config.memoryBytes()));
-            Node node = Node.start(config, NodeMain::haltAfter);
+            HeapPages.allocateHeap();
+Node node = Node.start(config, NodeMain::haltAfter);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-            // Not earlier, because a collapse blocks new memory mappings, which would slow the start.
-            Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::collapseHeap);
+            
             LOGGER.info(
                     "Node {} {} {}",
                     config.node().id(),

@@ -1,62 +1,84 @@
 package io.livemirror.storage.memory;
 
-import io.livemirror.core.memory.NativeMemory;
-import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.lang.foreign.MemorySegment;
+import io.livemirror.core.memory.NativeMemory;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /**
- * Moves the Java heap into huge pages. ZGC maps its heap as shared memory, for which Linux by default ignores
- * {@code -XX:+UseTransparentHugePages} but honors an explicit collapse. See journal/replay-cost.md.
+ * Allocates the memory of a large Java heap in huge pages, on all cores. ZGC keeps its heap in a shared memory file, which it
+ * would allocate on one thread. For such a file, Linux by default ignores {@code -XX:+UseTransparentHugePages} but honors an
+ * explicit collapse. See journal/replay-cost.md and journal/rejoin.md.
  */
 public final class HeapPages {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapPages.class);
-    private static final Path MAPPINGS_PATH = Path.of("/proc/self/maps");
+    private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
     private static final String HEAP_FILE_NAME = "/memfd:java_heap";
-
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
     /** Each call waits for every processor, and ends at the first huge page that it cannot allocate. */
     private static final long CHUNK_BYTES = 64 << 20;
-
     /** A node with a smaller heap is not limited by replay, and is often one of many that start on one machine. */
     private static final long MIN_HEAP_BYTES = 2000L << 20;
-
-    record Chunk(long address, long byteCount) {}
+    private static final long INITIAL_HEAP_BYTES = 64 << 20;
 
     private HeapPages() {}
 
-    /**
-     * Copies the committed heap into huge pages, which takes about a second of CPU per GiB. A thread that uses the page
-     * that is being copied waits for it. With another collector or operating system, nothing happens.
-     */
-    public static void collapseHeap() {
-        if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+    /** Returns how much of a heap the JVM should commit by itself when it starts. */
+    public static long computeInitialBytes(long heapBytes) {
+        return heapBytes >= MIN_HEAP_BYTES && Files.isDirectory(DESCRIPTOR_DIRECTORY) ? INITIAL_HEAP_BYTES : heapBytes;
+    }
+
+    /** Allocates the whole heap file, so that growing the heap only maps it. With another collector or system, nothing happens. */
+    public static void allocateHeap() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (computeInitialBytes(heapBytes) == heapBytes) {
             return;
         }
-        try {
-            for (Chunk chunk : listChunks(Files.readAllLines(MAPPINGS_PATH))) {
-                NativeMemory.adviseRange(chunk.address, chunk.byteCount, NativeMemory.Advice.COLLAPSE);
+        try (Stream<Path> descriptors = Files.list(DESCRIPTOR_DIRECTORY)) {
+            for (Path descriptor : descriptors.filter(HeapPages::isHeapFile).toList()) {
+                allocateFile(descriptor);
             }
         } catch (IOException e) {
-            LOGGER.debug("The heap stays in small pages: {}", e.toString());
+            LOGGER.warn("The heap will be allocated on demand: {}", e.toString());
         }
     }
 
-    /** Divides the heap in {@code mappings}, which are lines of /proc/self/maps. */
-    static List<Chunk> listChunks(List<String> mappings) {
-        List<Chunk> chunks = new ArrayList<>();
-        for (String mapping : mappings) {
-            if (mapping.contains(HEAP_FILE_NAME)) {
-                String[] fields = mapping.split("[- ]", 3);
-                long end = Long.parseLong(fields[1], 16);
-                for (long address = Long.parseLong(fields[0], 16); address < end; address += CHUNK_BYTES) {
-                    chunks.add(new Chunk(address, Math.min(CHUNK_BYTES, end - address)));
-                }
+    /** A read of a hole in shared memory allocates its page. The mapping is read-only, because the heap is in use. */
+    static void allocateFile(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path);
+                Arena arena = Arena.ofShared();
+                ExecutorService executor = Executors.newFixedThreadPool(Math.min(Runtime.getRuntime().availableProcessors(), 16))) {
+            MemorySegment memory = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+            for (long offset = 0; offset < memory.byteSize(); offset += CHUNK_BYTES) {
+                MemorySegment chunk = memory.asSlice(offset, Math.min(CHUNK_BYTES, memory.byteSize() - offset));
+                executor.execute(() -> allocateChunk(chunk));
             }
         }
-        return chunks;
+    }
+
+    private static void allocateChunk(MemorySegment chunk) {
+        // Linux collapses only a range that has at least one page.
+        for (long offset = 0; offset < chunk.byteSize(); offset += HUGE_PAGE_BYTES) {
+            chunk.asSlice(offset, 1).load();
+        }
+        NativeMemory.adviseRange(chunk.address(), chunk.byteSize(), NativeMemory.Advice.COLLAPSE);
+        chunk.load();
+    }
+
+    private static boolean isHeapFile(Path descriptor) {
+        try {
+            return Files.readSymbolicLink(descriptor).toString().startsWith(HEAP_FILE_NAME);
+        } catch (IOException e) {
+            // The descriptor was closed after it was listed.
+            return false;
+        }
     }
 }

@@ -1,23 +1,27 @@
 package io.livemirror.storage.memory;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.List;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 
 class HeapPagesTest {
     @Test
-    void dividesOnlyTheCommittedHeapIntoChunks() {
-        List<String> mappings = List.of(
-                "40000000000-40004400000 rw-s 00000000 00:01 7     /memfd:java_heap (deleted)",
-                "40004400000-40500000000 ---p 00000000 00:00 0",
-                "40500000000-40500200000 rw-s 00400000 00:01 7     /memfd:java_heap (deleted)",
-                "ffffffffff600000-ffffffffff601000 --xp 00000000 00:00 0     [vsyscall]");
+    void allocationKeepsTheContentAndSize(@TempDir Path directory) throws IOException {
+        byte[] content = new byte[(5 << 20) + 1];
+        new SplittableRandom(1).nextBytes(content);
+        Path file = Files.write(directory.resolve("heap"), content);
 
-        assertThat(HeapPages.listChunks(mappings))
-                .containsExactly(
-                        new HeapPages.Chunk(0x400_0000_0000L, 64 << 20),
-                        new HeapPages.Chunk(0x400_0400_0000L, 4 << 20),
-                        new HeapPages.Chunk(0x405_0000_0000L, 2 << 20));
+        HeapPages.allocateFile(file);
+
+        assertThat(file).hasBinaryContent(content);
+    }
+
+    @Test
+    void jvmCommitsASmallHeapWhole() {
+        assertThat(HeapPages.computeInitialBytes(1 << 30)).isEqualTo(1 << 30);
     }
 }

@@ -88,7 +88,7 @@ public final class ReplayBenchmark implements Clock {
     }
 
     public static void main(String[] arguments) throws IOException {
-        HeapPages.collapseHeap();
+        HeapPages.allocateHeap();
         Path directory = Files.createTempDirectory("replay-benchmark");
         try {
             new ReplayBenchmark(directory, Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]))
