@@ -1,5 +1,6 @@
 package io.livemirror.workload.bench;
 
+import java.nio.file.Path;
 import io.livemirror.workload.driver.QueryMix;
 import io.livemirror.workload.generator.InjectedDefect;
 import io.livemirror.workload.model.Workload;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryLimitBytes the most memory that a node may use
  * @param sourceIndexes the sources that this process generates; {@code livemirror generate} must send the others
  * @param startMicros the start time that all generators were given, or 0 to start after the preload
+ * @param historyFile where to write the history, or null
  */
 public record BenchmarkSettings(
         Scenario scenario,
@@ -26,4 +28,4 @@ public record BenchmarkSettings(
         long memoryLimitBytes,
         @Nullable InjectedDefect defect,
         List<Integer> sourceIndexes,
-        long startMicros) {}
+        long startMicros, @Nullable Path historyFile) {}

@@ -1,5 +1,6 @@
 package io.livemirror.workload.cli;
 
+import java.nio.file.Path;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.workload.bench.Benchmark;
 import io.livemirror.workload.bench.BenchmarkSettings;
@@ -74,7 +75,10 @@ public final class BenchCommand extends MeasurementCommand {
             description = "The number of connections that apply changes to PostgreSQL.")
     int peerConnectionCount = 16;
 
-    @Mixin
+    @Option(names = "--history", paramLabel = "FILE", description = "Writes the times, gateway and result of every query to FILE, as gzip-compressed JSON.")
+@Nullable Path historyFile;
+
+@Mixin
     WorkloadOptions workloadOptions = new WorkloadOptions(1_800_000, 200_000_000);
 
     @Override
@@ -136,6 +140,6 @@ public final class BenchCommand extends MeasurementCommand {
                 memoryLimitBytes,
                 defect,
                 workloadOptions.listSourceIndexes(),
-                workloadOptions.getStartMicros());
+                workloadOptions.getStartMicros(), historyFile);
     }
 }

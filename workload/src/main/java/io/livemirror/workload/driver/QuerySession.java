@@ -88,7 +88,8 @@ public final class QuerySession implements AutoCloseable {
     public Observation executeQuery(
             QueryTemplate template, long parameter, long scheduledMicros, boolean isSampled, RowFetcher fetcher) {
         WorkloadQuery query = template.createQuery(parameter);
-        long sentMicros = Timestamps.getCurrentMicros();
+        int gatewayIndex = Math.floorMod(nodeIndex, endpoints.sqlAddresses().size());
+long sentMicros = Timestamps.getCurrentMicros();
         Observation.Answer answer = null;
         SQLException failure = null;
         try {
@@ -109,7 +110,7 @@ public final class QuerySession implements AutoCloseable {
         return new Observation(
                 template,
                 parameter,
-                connectionId,
+                connectionId, gatewayIndex,
                 Timestamps.toMicros(settings.maxStaleness()),
                 scheduledMicros,
                 sentMicros,

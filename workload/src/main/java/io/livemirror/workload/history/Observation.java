@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One query as its client saw it. Times are microseconds on the generator's clock.
  *
  * @param connectionId changes when the client reconnects
+ * @param nodeIndex the gateway's index among the cluster's addresses
  * @param maxStalenessMicros the query's freshness limit, or 0
  * @param answer null if the query failed
  * @param sqlState the failure's code, or null
@@ -18,6 +19,7 @@ public record Observation(
         QueryTemplate template,
         long parameter,
         int connectionId,
+int nodeIndex,
         long maxStalenessMicros,
         long scheduledMicros,
         long sentMicros,

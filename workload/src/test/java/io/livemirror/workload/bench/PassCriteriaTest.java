@@ -39,7 +39,7 @@ class PassCriteriaTest {
                 new Observation(
                         QueryTemplate.STUCK_PARCELS,
                         0,
-                        0,
+                        0, 0,
                         50_000,
                         0,
                         0,
@@ -76,7 +76,7 @@ class PassCriteriaTest {
         return new Observation(
                 template,
                 0,
-                0,
+                0, 0,
                 0,
                 micros,
                 micros,

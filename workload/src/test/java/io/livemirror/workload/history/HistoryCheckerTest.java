@@ -123,7 +123,7 @@ class HistoryCheckerTest {
         return new Observation(
                 QueryTemplate.TOP_PARCELS,
                 0,
-                1,
+                1, 0,
                 maxStalenessMicros,
                 sentMicros,
                 sentMicros,
@@ -143,7 +143,7 @@ class HistoryCheckerTest {
         return new Observation(
                 template,
                 parameter,
-                connectionId,
+                connectionId, 0,
                 0,
                 micros,
                 micros,

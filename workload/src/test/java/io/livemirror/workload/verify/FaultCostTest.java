@@ -62,7 +62,7 @@ class FaultCostTest {
 
     private static Observation createProbe(long micros, long snapshotMicros) {
         Observation.Answer answer = new Observation.Answer(snapshotMicros, 0, new long[0], null);
-        return new Observation(QueryTemplate.PROBE, 0, 1, 0, micros, micros, micros, answer, null, null);
+        return new Observation(QueryTemplate.PROBE, 0, 1, 0, 0, micros, micros, micros, answer, null, null);
     }
 
     private static long toMicros(long millis) {
