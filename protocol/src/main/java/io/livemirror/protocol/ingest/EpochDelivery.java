@@ -8,8 +8,7 @@ import java.util.function.Function;
 
 /** Numbers the items of one epoch, and delivers the unsaved ones to its members. */
 final class EpochDelivery {
-    /** A member counts as congested if a poll takes this much longer than its fastest one. */
-    private static final long CONGESTION_DELAY_MICROS = 100_000;
+    
 
     /** The least time without progress after which the sender turns to the members that it has left out. */
     private static final long MIN_RELAY_TIMEOUT_MICROS = 16_000;
@@ -22,7 +21,7 @@ final class EpochDelivery {
     private final SenderNetwork network;
     private final Function<StreamMessage, Envelope> addresser;
     private final List<Member> members;
-    private final DeliveryMode mode;
+    private final int rank;
     private final List<Item> unsavedItems = new ArrayList<>();
     private long unsavedBytes;
     private long savedNumber;
@@ -39,8 +38,7 @@ final class EpochDelivery {
         boolean isActive = true;
         long suspensionEndMicros = Long.MIN_VALUE;
         int windowBytes = Integer.MAX_VALUE;
-        long minRoundTripMicros = Long.MAX_VALUE;
-        boolean hasAnsweredQuickly = true;
+        
 
         Member(int nodeId) {
             this.nodeId = nodeId;
@@ -49,7 +47,7 @@ final class EpochDelivery {
 
     EpochDelivery(
             StreamMessage.Opened opened,
-            DeliveryMode mode,
+            int rank,
             SenderNetwork network,
             Function<StreamMessage, Envelope> addresser) {
         this.opened = opened;
@@ -57,7 +55,7 @@ final class EpochDelivery {
         this.addresser = addresser;
         members = opened.memberIds().stream().map(Member::new).toList();
         savedBatchCount = opened.batchCount();
-        this.mode = mode;
+        this.rank = rank;
         members.getFirst().windowBytes = opened.windowBytes();
     }
 
@@ -83,10 +81,9 @@ final class EpochDelivery {
     void recordStatus(int nodeId, StreamMessage.Status status) {
         for (Member member : members) {
             if (member.nodeId == nodeId && status.pollMicros() != 0) {
-                long roundTripMicros = network.getMicros() - status.pollMicros();
+                long nowMicros = network.getMicros();
                 member.windowBytes = status.windowBytes();
-                member.minRoundTripMicros = Math.min(member.minRoundTripMicros, roundTripMicros);
-                member.hasAnsweredQuickly = roundTripMicros - member.minRoundTripMicros < CONGESTION_DELAY_MICROS;
+                network.getDeliveryController().recordRoundTrip(nodeId, nowMicros - status.pollMicros(), nowMicros);
             }
         }
     }
@@ -134,7 +131,7 @@ final class EpochDelivery {
         }
         long nowMicros = network.getMicros();
         long timeoutMicros = Math.max(MIN_RELAY_TIMEOUT_MICROS, 2 * meanSaveMicros) << Math.min(relayTimeoutCount, 6);
-        boolean isRelayed = mode.isRelayed(nowMicros);
+        boolean isRelayed = network.getDeliveryController().isRelayed(rank);
         if (nowMicros - Math.max(progressMicros, unsavedItems.getFirst().numberedMicros()) > timeoutMicros) {
             relayIndex = isRelayed ? (relayIndex + 1) % members.size() : 0;
             relayTimeoutCount++;
@@ -158,13 +155,7 @@ final class EpochDelivery {
     }
 
     void sendPolls() {
-        long quickCount =
-                members.stream().filter(member -> member.hasAnsweredQuickly).count();
-        mode.recordRound(2 * quickCount < members.size(), network.getMicros());
-        for (Member member : members) {
-            member.hasAnsweredQuickly = false;
-            sendPoll(member);
-        }
+        members.forEach(this::sendPoll);
     }
 
     /** A member that lacks a saved item gets it from the other members, and then asks again. */

@@ -25,7 +25,7 @@ public final class EpochSender {
     private final long senderId;
     private final SenderNetwork network;
     private final Listener listener;
-    private final DeliveryMode mode = new DeliveryMode();
+    private final int rank;
     private final ResendBuffer buffer = new ResendBuffer();
     private final Set<Integer> candidateIds = new LinkedHashSet<>();
     private final Set<Integer> unaskedIds = new LinkedHashSet<>();
@@ -63,6 +63,7 @@ public final class EpochSender {
         this.senderId = senderId;
         this.network = network;
         this.listener = listener;
+rank = network.getDeliveryController().assignRank();
         nextPollMicros = network.getMicros();
         outageStartMicros = nextPollMicros;
     }
@@ -190,7 +191,7 @@ public final class EpochSender {
     }
 
     private void enterEpoch(StreamMessage.Opened opened) {
-        epoch = new EpochDelivery(opened, mode, network, this::addressMessage);
+        epoch = new EpochDelivery(opened, rank, network, this::addressMessage);
         hasOpened = true;
         controlCount = 0;
         endedIds.clear();

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.simulation;
 
+import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.cluster.source.SenderLink;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.change.BatchPart;
@@ -40,6 +41,7 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final int sourceId;
+private final DeliveryController deliveryController = new DeliveryController();
     private final Map<Integer, Link> links = new TreeMap<>();
     private EpochSender sender;
     private boolean isKilled;
@@ -85,7 +87,12 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
         }
     }
 
-    /** Sends a message that the sender has not chosen to send. */
+    /** Holds back the messages to a node for {@code durationNanos}. */
+void stallConnection(int nodeId, long durationNanos) {
+    links.get(nodeId).requestNanos = scheduler.getNowNanos() + durationNanos;
+}
+
+/** Sends a message that the sender has not chosen to send. */
     void injectMessage(int nodeId, StreamMessage message) {
         trySend(nodeId, new Envelope(sourceId, sender.getSenderId(), message));
     }
@@ -101,6 +108,9 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     }
 
     @Override
+public DeliveryController getDeliveryController() { return deliveryController; }
+
+@Override
     public boolean isWritable(int nodeId) {
         return interfaceFreeNanos < scheduler.getNowNanos() + 300 * Scheduler.MILLISECOND;
     }

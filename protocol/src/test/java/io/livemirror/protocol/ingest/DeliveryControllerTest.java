@@ -1,0 +1,64 @@
+package io.livemirror.protocol.ingest;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Drives the controller with a fluid model of one network interface that 32 sources share. */
+class DeliveryControllerTest {
+    private static final int STEP_MICROS = 10_000;
+    private static final int NODE_COUNT = 6;
+
+    private final DeliveryController controller = new DeliveryController();
+    private final int[] ranks = IntStream.range(0, 32).map(_ -> controller.assignRank()).toArray();
+    private long nowMicros;
+    private long queueMicros;
+    private long slowNodeDelayMicros;
+
+    @Test
+    void failedAttemptsAtDirectDeliveryCauseShortQueues() {
+        measureLongestQueue(0.45, 10);
+
+        assertThat(measureLongestQueue(0.45, 600)).isBetween(15_000L, 40_000L);
+        assertThat(countRelayedSources()).isBetween(12L, 20L);
+    }
+
+    @Test
+    void directDeliveryResumesSoonAfterABulkLoad() {
+        measureLongestQueue(0.95, 600);
+        assertThat(countRelayedSources()).isEqualTo(ranks.length);
+
+        measureLongestQueue(0.2, 10);
+        assertThat(countRelayedSources()).isZero();
+    }
+
+    @Test
+    void slowNodesAndABurstAreNoCongestion() {
+        measureLongestQueue(0.2, 1);
+        slowNodeDelayMicros = 200_000;
+        queueMicros = 100_000;
+
+        measureLongestQueue(0.2, 2);
+        assertThat(countRelayedSources()).isZero();
+    }
+
+    /** Returns the longest delay in microseconds, if one copy of all sources takes {@code copyShare} of the bandwidth. */
+    private long measureLongestQueue(double copyShare, int durationSeconds) {
+        long longestMicros = 0;
+        for (long endMicros = nowMicros + durationSeconds * 1_000_000L; nowMicros < endMicros; nowMicros += STEP_MICROS) {
+            double copyCount = 3 - 2.0 * countRelayedSources() / ranks.length;
+            queueMicros = Math.max(0, queueMicros + (long) ((copyCount * copyShare - 1) * STEP_MICROS));
+            longestMicros = Math.max(longestMicros, queueMicros);
+            controller.recordItem((int) (copyShare * STEP_MICROS));
+            for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+                controller.recordRoundTrip(nodeId, 2_000 + queueMicros + (nodeId <= 2 ? slowNodeDelayMicros : 0), nowMicros);
+            }
+        }
+        return longestMicros;
+    }
+
+    private long countRelayedSources() {
+        return Arrays.stream(ranks).filter(controller::isRelayed).count();
+    }
+}
